@@ -10,17 +10,32 @@ namespace {
 
 // Returns whether each unit is on a working slot, or has all inputs of its reconstruction on working slots.
 bool CanProduceAllUnits(const StripeMap& map, SlotMask faulty_slots) {
-  const auto is_faulty = [&](PieceId piece) { return HasSlot(faulty_slots, map.GetSlot(piece)); };
   for (UnitIndex unit = 0; unit < map.unit_count; ++unit) {
     const PieceId piece = PieceId::ForUnit(unit);
-    if (is_faulty(piece) && std::ranges::any_of(PlanPieceReconstruction(map, piece), is_faulty)) return false;
+    if (!HasSlot(faulty_slots, map.GetSlot(piece))) continue;
+    if ((GetInputSlots(map, PlanPieceReconstruction(map, piece, faulty_slots)) & faulty_slots) != 0) return false;
   }
   return true;
 }
 
+std::vector<ErasureScheme> ListValidSchemes(uint32_t max_group_size) {
+  std::vector<ErasureScheme> schemes;
+  for (uint32_t group_size = 0; group_size <= max_group_size; ++group_size) {
+    for (const uint32_t parity_count : {1, 2, 3}) schemes.emplace_back(group_size, parity_count);
+  }
+  std::erase_if(schemes, std::not_fn(&ErasureScheme::IsValid));
+  return schemes;
+}
+
+TEST(ErasureSchemeTest, AllowsOneParityFrom3SlotsAndTwoFrom7) {
+  EXPECT_EQ(ListValidSchemes(20).size(), 14 + 10);
+  EXPECT_FALSE(ErasureScheme(6, 2).IsValid());
+  EXPECT_EQ(ErasureScheme(8, 0), ErasureScheme(8, 1));
+}
+
 TEST(ErasureSchemeTest, ToleratesExactlyTheFaultsThatReconstructionCovers) {
-  for (uint32_t group_size = kMinGroupSize; group_size <= 10; ++group_size) {
-    const ErasureScheme scheme(group_size);
+  for (const ErasureScheme scheme : ListValidSchemes(10)) {
+    const uint32_t group_size = scheme.group_size();
     const StripeMap map{.scheme = scheme, .seed = group_size, .unit_count = scheme.data_count()};
     for (SlotMask faulty_slots = 0; faulty_slots <= scheme.GetAllSlots(); ++faulty_slots) {
       ASSERT_EQ(scheme.CanTolerate(faulty_slots), CanProduceAllUnits(map, faulty_slots)) << faulty_slots;
@@ -30,8 +45,8 @@ TEST(ErasureSchemeTest, ToleratesExactlyTheFaultsThatReconstructionCovers) {
 }
 
 TEST(QuorumPolicyTest, QuorumsIntersectAndSurviveTheToleratedFaults) {
-  for (uint32_t group_size = kMinGroupSize; group_size <= kMaxGroupSize; ++group_size) {
-    const ErasureScheme scheme(group_size);
+  for (const ErasureScheme scheme : ListValidSchemes(kMaxGroupSize)) {
+    const uint32_t group_size = scheme.group_size();
     const QuorumPolicy quorums(scheme);
     EXPECT_GT(quorums.GetReadQuorum() + quorums.GetMarkerWriteQuorum(), group_size);
     EXPECT_GT(quorums.GetReadQuorum() + quorums.GetPositionWriteQuorum(), group_size);
@@ -44,8 +59,8 @@ TEST(QuorumPolicyTest, QuorumsIntersectAndSurviveTheToleratedFaults) {
 
 // Stored markers and positions are on this many nodes, so a later release must not read fewer.
 TEST(QuorumPolicyTest, KeepsTheQuorumsOfStoredClusters) {
-  const auto list_quorums = [](uint32_t group_size) {
-    const QuorumPolicy quorums{ErasureScheme(group_size)};
+  const auto list_quorums = [](uint32_t group_size, uint32_t parity_count = 1) {
+    const QuorumPolicy quorums{ErasureScheme(group_size, parity_count)};
     return std::tuple(quorums.GetMarkerWriteQuorum(), quorums.GetPositionWriteQuorum(), quorums.GetReadQuorum(),
                       quorums.UsesPositionHints());
   };
@@ -53,6 +68,8 @@ TEST(QuorumPolicyTest, KeepsTheQuorumsOfStoredClusters) {
   EXPECT_EQ(list_quorums(4), std::tuple(3, 3, 2, true));
   EXPECT_EQ(list_quorums(5), std::tuple(3, 4, 3, false));
   EXPECT_EQ(list_quorums(16), std::tuple(3, 4, 14, false));
+  EXPECT_EQ(list_quorums(7, 2), std::tuple(4, 5, 4, false));
+  EXPECT_EQ(list_quorums(12, 2), std::tuple(4, 5, 9, false));
 }
 
 }  // namespace

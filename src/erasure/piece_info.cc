@@ -1,6 +1,8 @@
 #include "erasure/piece_info.h"
 
 #include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
 
 namespace stripecast {
 namespace {
@@ -9,14 +11,28 @@ uint32_t GetMaxLength(const Manifest& manifest, UnitRange units) {
   return *std::max_element(manifest.unit_lengths.begin() + units.begin, manifest.unit_lengths.begin() + units.end);
 }
 
+Checksum ChecksumLittleEndian(uint64_t value, Checksum previous = 0) {
+  std::array<uint8_t, sizeof(value)> bytes{};
+  boost::endian::store_little_u64(bytes.data(), value);
+  return ComputeChecksum(bytes, previous);
+}
+
+// Ties a Q to its units, so that the Q of another stripe or title fails verification.
+uint64_t ComputeTrailerKey(const Manifest& manifest, UnitRange units) {
+  Checksum key = 0;
+  for (UnitIndex unit = units.begin; unit < units.end; ++unit)
+    key = ChecksumLittleEndian(manifest.unit_checksums[unit], key);
+  return key;
+}
+
 }  // namespace
 
 StripeIndex GetPieceStripe(const StripeMap& map, PieceId piece) {
-  return piece.is_parity ? piece.index : map.GetStripe(piece.index);
+  return piece.is_parity() ? piece.index : map.GetStripe(piece.index);
 }
 
 uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId piece) {
-  return GetMaxLength(manifest, map.GetCoveredUnits(piece));
+  return GetMaxLength(manifest, map.GetCoveredUnits(piece)) + (piece.kind == PieceKind::kQParity ? kQTrailerLength : 0);
 }
 
 std::vector<uint16_t> ChooseCompactLayers(const Manifest& manifest, const StripeMap& map) {
@@ -34,6 +50,7 @@ std::vector<uint16_t> ChooseCompactLayers(const Manifest& manifest, const Stripe
 
 Checksum GetPieceChecksum(const Manifest& manifest, const StripeMap& map, PieceId piece) {
   const UnitRange units = map.GetCoveredUnits(piece);
+  if (piece.kind == PieceKind::kQParity) return ChecksumLittleEndian(ComputeTrailerKey(manifest, units));
   const uint32_t length = GetPieceLength(manifest, map, piece);
   const auto get_padded_checksum = [&](UnitIndex unit) {
     return PadChecksum(manifest.unit_checksums[unit], length - manifest.unit_lengths[unit]);
@@ -43,6 +60,15 @@ Checksum GetPieceChecksum(const Manifest& manifest, const StripeMap& map, PieceI
     checksum = XorChecksums(checksum, get_padded_checksum(unit), length);
   }
   return checksum;
+}
+
+// A CRC of 64 bits XORs the next 8 bytes into its register. Appending the checksum so far therefore restores the
+// initial register, and the piece's checksum is that of the key alone.
+void WriteTrailer(const Manifest& manifest, const StripeMap& map, PieceId piece, MutableByteSpan bytes) {
+  if (piece.kind != PieceKind::kQParity) return;
+  const Checksum checksum = ComputeChecksum(bytes.first(bytes.size() - kQTrailerLength));
+  boost::endian::store_little_u64(bytes.last(kQTrailerLength).data(),
+                                  checksum ^ ComputeTrailerKey(manifest, map.GetCoveredUnits(piece)));
 }
 
 }  // namespace stripecast

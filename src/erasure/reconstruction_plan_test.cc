@@ -50,7 +50,9 @@ TEST(ReconstructionPlanTest, PiecesAndPrefixYieldTheUnitWithoutItsSlot) {
         *rc::gen::inRange(GetSegment(replica.map, replica.mirror_level, unit).begin, unit + 1);
     Buffer sum = MakeZeros(replica.units[unit].size());
     replica.AddUnits({prefix_begin, unit}, sum);
-    for (const PieceId piece : PlanUnitReconstruction(replica.map, replica.mirror_level, unit, prefix_begin)) {
+    const UnitReconstruction plan =
+        PlanUnitReconstruction(replica.map, {unit, replica.mirror_level, 0, unit - prefix_begin});
+    for (const auto& [piece, coefficient] : plan.terms) {
       RC_ASSERT(replica.map.GetSlot(piece) != replica.map.GetSlot(PieceId::ForUnit(unit)));
       replica.AddUnits(replica.map.GetCoveredUnits(piece), sum);
     }
@@ -85,7 +87,7 @@ TEST(ReconstructionPlanTest, AMirrorParityFollowsFromLowerLayersWithoutAnyOneOth
     for (SlotIndex faulty_slot = 0; faulty_slot < map.scheme.group_size(); ++faulty_slot) {
       if (faulty_slot == map.GetSlot(parity)) continue;
       Buffer sum = MakeZeros(GetPieceLength(replica.manifest, map, parity));
-      for (const PieceId piece : PlanMirrorParity(map, parity, GetSlotBit(faulty_slot))) {
+      for (const auto& [piece, coefficient] : PlanMirrorParity(map, parity, GetSlotBit(faulty_slot))) {
         RC_ASSERT(map.GetSlot(piece) != faulty_slot && piece.layer < parity.layer);
         replica.AddUnits(map.GetCoveredUnits(piece), sum);
       }

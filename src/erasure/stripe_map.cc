@@ -36,15 +36,18 @@ constexpr auto kSplits = [] {
   return table;
 }();
 
-// Returns the slots of a stripe's data units in order, followed by its parity slot.
+// Element `i` is 2^i in GF(2^8).
+constexpr std::array<FieldElement, kMaxGroupSize> kQCoefficients{1,  2,  4,   8,   16,  32,  64, 128,
+                                                                 29, 58, 116, 232, 205, 135, 19, 38};
+
+// Returns the slots of a stripe's data units in order, followed by that of Q, if any, and that of P.
 SlotOrder GetSlotOrder(const StripeMap& map, StripeIndex stripe) {
   SlotOrder slots{};
   std::iota(slots.begin(), slots.end(), 0);
-  const uint32_t data_count = map.scheme.data_count();
   const uint32_t group_size = map.scheme.group_size();
-  std::swap(slots[((map.seed % group_size) + stripe) % group_size], slots[data_count]);
+  std::swap(slots[((map.seed % group_size) + stripe) % group_size], slots[group_size - 1]);
   const uint64_t stripe_hash = MixHash(map.seed, stripe);
-  for (uint32_t i = data_count - 1; i > 0; --i) std::swap(slots[i], slots[MixHash(stripe_hash, i) % (i + 1)]);
+  for (uint32_t i = group_size - 2; i > 0; --i) std::swap(slots[i], slots[MixHash(stripe_hash, i) % (i + 1)]);
   return slots;
 }
 
@@ -53,8 +56,10 @@ SlotOrder GetSlotOrder(const StripeMap& map, StripeIndex stripe) {
 uint32_t GetMirrorCut(ErasureScheme scheme, uint32_t layer) { return kSplits[scheme.data_count()][layer].cut; }
 
 bool StripeMap::IsValidPiece(PieceId piece) const {
-  if (!piece.is_parity) return piece.layer == 0 && piece.index < unit_count;
-  return piece.layer <= scheme.GetMaxMirrorLevel() && piece.index < GetStripeCount();
+  if (piece.kind == PieceKind::kUnit) return piece.layer == 0 && piece.index < unit_count;
+  if (piece.index >= GetStripeCount()) return false;
+  if (piece.kind == PieceKind::kXorParity) return piece.layer <= scheme.GetMaxMirrorLevel();
+  return piece.kind == PieceKind::kQParity && piece.layer == 0 && scheme.HasQParity();
 }
 
 std::pair<UnitRange, UnitRange> StripeMap::GetSplitParts(PieceId piece) const {
@@ -66,15 +71,20 @@ std::pair<UnitRange, UnitRange> StripeMap::GetSplitParts(PieceId piece) const {
 }
 
 UnitRange StripeMap::GetCoveredUnits(PieceId piece) const {
-  if (!piece.is_parity) return {piece.index, piece.index + 1};
+  if (!piece.is_parity()) return {piece.index, piece.index + 1};
   const auto [head, tail] = GetSplitParts(piece);
   if (piece.layer == 0 || tail_layer_masks.empty()) return {piece.index * scheme.data_count(), head.end};
   if (tail.begin == tail.end) return {unit_count - 1, unit_count};  // It splits nothing, but no piece is empty.
   return (tail_layer_masks[piece.index] >> piece.layer & 1) != 0 ? tail : head;
 }
 
+FieldElement StripeMap::GetCoefficient(PieceKind kind, UnitIndex unit) const {
+  return kind == PieceKind::kQParity ? kQCoefficients[unit % scheme.data_count()] : 1;
+}
+
 SlotIndex StripeMap::GetSlot(PieceId piece) const {
-  if (piece.is_parity) return GetSlotOrder(*this, piece.index)[scheme.data_count()];
+  if (piece.kind == PieceKind::kXorParity) return GetSlotOrder(*this, piece.index)[scheme.group_size() - 1];
+  if (piece.kind == PieceKind::kQParity) return GetSlotOrder(*this, piece.index)[scheme.data_count()];
   return GetSlotOrder(*this, GetStripe(piece.index))[piece.index % scheme.data_count()];
 }
 
@@ -84,8 +94,10 @@ std::vector<PieceId> StripeMap::ListPieces(SlotIndex slot, uint32_t layer) const
     const SlotOrder slots = GetSlotOrder(*this, stripe);
     const auto offset = static_cast<uint32_t>(std::ranges::find(slots, slot) - slots.begin());
     const UnitIndex unit = (stripe * scheme.data_count()) + offset;
-    if (offset == scheme.data_count()) {
+    if (offset == scheme.group_size() - 1) {
       pieces.push_back(PieceId::ForParity(stripe, layer));
+    } else if (layer == 0 && offset == scheme.data_count()) {
+      pieces.push_back(PieceId::ForQParity(stripe));
     } else if (layer == 0 && unit < unit_count) {
       pieces.push_back(PieceId::ForUnit(unit));
     }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/galois_field.h"
 #include "erasure/erasure_scheme.h"
 
 namespace stripecast {
@@ -16,30 +17,45 @@ struct UnitRange {
   auto operator<=>(const UnitRange&) const = default;
 };
 
+enum class PieceKind : uint8_t {
+  kUnit = 0,
+  kXorParity = 1,
+  kQParity = 0x81
+};  // The values are bits of PieceId::Encode.
+
 // Names one stored piece of a replica: a data unit, or a parity of one stripe.
 //
-// Parity 0 is the XOR of the whole stripe. Parity `n` > 0 belongs to mirror layer `n`, which splits one segment of each
-// stripe at GetMirrorCut(scheme, n), so that the two parts can be reconstructed independently. With every layer,
-// the parity slot alone can produce any unit, like a full mirror.
+// XOR parity 0, or P, is the XOR of the whole stripe. XOR parity `n` > 0 belongs to mirror layer `n`, which splits one
+// segment of each stripe at GetMirrorCut(scheme, n), so that the two parts can be reconstructed independently. With
+// every layer, the slot of P alone can produce any unit, like a full mirror. Q is the sum of the stripe's units, each
+// times StripeMap::GetCoefficient.
 struct PieceId {
   static constexpr PieceId ForUnit(UnitIndex unit) { return {.index = unit}; }
-  static constexpr PieceId ForParity(StripeIndex stripe, uint32_t layer = 0) { return {true, layer, stripe}; }
-  static constexpr PieceId Decode(uint64_t code) {
-    return {(code & 1) != 0, static_cast<uint32_t>(code >> 1) & 0x7F, static_cast<uint32_t>(code >> 8)};
+  static constexpr PieceId ForParity(StripeIndex stripe, uint32_t layer = 0) {
+    return {PieceKind::kXorParity, layer, stripe};
   }
-  [[nodiscard]] constexpr uint64_t Encode() const { return uint64_t{index} << 8 | layer << 1 | (is_parity ? 1 : 0); }
+  static constexpr PieceId ForQParity(StripeIndex stripe) { return {PieceKind::kQParity, 0, stripe}; }
+  // Check the result with StripeMap::IsValidPiece.
+  static constexpr PieceId Decode(uint64_t code) {
+    return {static_cast<PieceKind>(code & 0x81), static_cast<uint32_t>(code >> 1) & 0x3F,
+            static_cast<uint32_t>(code >> 8)};
+  }
+  [[nodiscard]] constexpr uint64_t Encode() const {
+    return uint64_t{index} << 8 | layer << 1 | std::to_underlying(kind);
+  }
+  [[nodiscard]] constexpr bool is_parity() const { return kind != PieceKind::kUnit; }
   auto operator<=>(const PieceId&) const = default;
 
-  bool is_parity = false;
-  uint32_t layer = 0;  // Layer 0 holds the data units and parity 0.
+  PieceKind kind = PieceKind::kUnit;
+  uint32_t layer = 0;  // Layer 0 holds the data units, P and Q.
   uint32_t index = 0;  // A stripe index for a parity, otherwise a unit index.
 };
 
 // Returns the offset in a stripe at which `layer` splits a segment.
 uint32_t GetMirrorCut(ErasureScheme scheme, uint32_t layer);
 
-// Maps the pieces of one replica to slots. Parity rotates from stripe to stripe, and a stripe's data units are shuffled
-// over the other slots by a hash of (seed, stripe). All parities of a stripe share one slot.
+// Maps the pieces of one replica to slots. P rotates from stripe to stripe, and a stripe's data units and Q are
+// shuffled over the other slots by a hash of (seed, stripe). All XOR parities of a stripe share one slot.
 struct StripeMap {
   [[nodiscard]] StripeIndex GetStripeCount() const { return GetStripe(unit_count + scheme.data_count() - 1); }
   [[nodiscard]] StripeIndex GetStripe(UnitIndex unit) const { return unit / scheme.data_count(); }
@@ -47,8 +63,10 @@ struct StripeMap {
   // Returns the head and the tail of the segment that the mirror parity `piece` splits. Either may be empty in a
   // title's last stripe.
   [[nodiscard]] std::pair<UnitRange, UnitRange> GetSplitParts(PieceId piece) const;
-  // Returns the units whose XOR is `piece`.
+  // Returns the units whose sum is `piece`.
   [[nodiscard]] UnitRange GetCoveredUnits(PieceId piece) const;
+  // Returns the factor of a covered `unit` in a piece of `kind`: in Q, 2 to the power of its offset in the stripe.
+  [[nodiscard]] FieldElement GetCoefficient(PieceKind kind, UnitIndex unit) const;
   [[nodiscard]] SlotIndex GetSlot(PieceId piece) const;
   // Returns the pieces of `layer` on `slot` in stripe order, which is their order on disk.
   [[nodiscard]] std::vector<PieceId> ListPieces(SlotIndex slot, uint32_t layer) const;

@@ -13,8 +13,12 @@
 
 namespace stripecast {
 
-inline ErasureScheme GetErasureScheme(const proto::GroupConfig& config) { return ErasureScheme(config.slots_size()); }
-inline ErasureScheme GetErasureScheme(const proto::ReplicaInfo& replica) { return ErasureScheme(replica.group_size()); }
+inline ErasureScheme GetErasureScheme(const proto::GroupConfig& config) {
+  return ErasureScheme(config.slots_size(), config.parity_count());
+}
+inline ErasureScheme GetErasureScheme(const proto::ReplicaInfo& replica) {
+  return ErasureScheme(replica.group_size(), replica.parity_count());
+}
 inline QuorumPolicy GetQuorumPolicy(const proto::GroupConfig& config) { return QuorumPolicy(GetErasureScheme(config)); }
 
 // Returns the votes that decide a suspicion or an ownership, whatever the group's ErasureScheme.

@@ -18,7 +18,6 @@ constexpr Duration kReadTimeout = 60s;
 constexpr uint64_t kMinBytesPerSecond = 32 << 10;
 constexpr Duration kManifestTimeout = 10s;
 constexpr Duration kAvoidancePeriod = 60s;
-constexpr size_t kMaxReadAttemptCount = 3;
 
 }  // namespace
 
@@ -114,7 +113,8 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
 
   const std::vector<SlotIndex> senders = OrderSlots(slot);
   Error error;
-  for (const SlotIndex sender : std::span(senders).first(kMaxReadAttemptCount)) {
+  // One working sender gets a second attempt after the tolerated faults.
+  for (const SlotIndex sender : std::span(senders).first(map_.scheme.parity_count() + 2)) {
     auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, timeout);
     const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
     if (verified) co_return bytes;

@@ -17,19 +17,22 @@ UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
   return PlanRequest(unit, is_excluded, /*epoch=*/0);
 }
 
-UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset) const {
+UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset,
+                                  SlotMask avoided_slots) const {
   UnitPlan plan{GetStoringSlot(unit), is_reconstructed, GetPrefixBegin(unit), offset, epoch};
   if (!is_reconstructed) return plan;
 
+  plan.avoided_slots = avoided_slots & ~GetSlotBit(plan.sender);
   if (ticket_.topology() == proto::TOPOLOGY_CHAIN) {
-    // The parity slot sends no other unit of the stripe, so it has the capacity to send a kept result to a crowd.
-    plan.sender = map_.GetSlot(PieceId::ForParity(map_.GetStripe(unit)));
+    plan.sender = ChooseAlternateSender(map_, unit, avoided_slots);
   } else if (ticket_.topology() == proto::TOPOLOGY_FIXED_COLLECTOR) {
     plan.sender = (plan.sender + 1) % map_.scheme.group_size();
+    if (HasSlot(avoided_slots, plan.sender)) plan.sender = (plan.sender + 1) % map_.scheme.group_size();
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.
-    const auto pieces = PlanUnitReconstruction(map_, GetMirrorLevel(unit), unit, plan.prefix_begin);
-    plan.sender = map_.GetSlot(pieces[MixHash(~map_.seed, unit) % pieces.size()]);
+    const auto terms =
+        PlanUnitReconstruction(map_, {unit, GetMirrorLevel(unit), avoided_slots, unit - plan.prefix_begin}).terms;
+    plan.sender = map_.GetSlot(terms[MixHash(~map_.seed, unit) % terms.size()].piece);
   }
   return plan;
 }

@@ -20,6 +20,8 @@ struct UnitPlan {
   // See proto::UnitRequest.
   uint32_t offset = 0;
   uint64_t epoch = 0;
+  // The slots, besides the unit's own, that the viewer wants a reconstruction not to read.
+  SlotMask avoided_slots = 0;
   auto operator<=>(const UnitPlan&) const = default;
 };
 
@@ -38,7 +40,8 @@ class UnitPlanner {
   // Returns the plan that applies while the schedule has no request for `unit`.
   [[nodiscard]] UnitPlan PlanUnit(UnitIndex unit) const;
   // Returns the plan of a request, whether or not the schedule has it.
-  [[nodiscard]] UnitPlan PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset = 0) const;
+  [[nodiscard]] UnitPlan PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset = 0,
+                                     SlotMask avoided_slots = 0) const;
   // Returns the plans in effect, oldest first: two for a hedged unit, and otherwise one.
   [[nodiscard]] std::vector<UnitPlan> ListPlans(UnitIndex unit) const;
   [[nodiscard]] std::optional<UnitPlan> FindPlan(UnitIndex unit, SlotIndex sender) const;

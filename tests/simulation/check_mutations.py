@@ -140,7 +140,7 @@ MUTATIONS = [
         "Integrity",
         "src/node/reconstruction/piece_reader.cc",
         r"read->data\.checksum != GetPieceChecksum",
-        r"!request.piece.is_parity && \g<0>",
+        r"!request.piece.is_parity() && \g<0>",
     ),
     Mutation(
         "no rollback detection from the nodes' stamps",

@@ -42,8 +42,9 @@ class StreamFixture {
     Buffer payload = Buffer::CopyFrom(units[unit].span());
     if (plan.is_reconstructed) {
       std::ranges::fill(payload.mutable_span(), 0);
-      for (const PieceId piece :
-           PlanUnitReconstruction(map_, state.planner().GetMirrorLevel(unit), unit, plan.prefix_begin)) {
+      for (const auto& [piece, coefficient] :
+           PlanUnitReconstruction(map_, {unit, state.planner().GetMirrorLevel(unit), 0, unit - plan.prefix_begin})
+               .terms) {
         for (UnitIndex input = map_.GetCoveredUnits(piece).begin; input < map_.GetCoveredUnits(piece).end; ++input) {
           XorBytes(payload.span(), units[input].span(), payload.mutable_span());
         }

@@ -46,10 +46,11 @@ class AdmissionForecastTest : public testing::Test {
     std::set<UnitIndex> kept_units;
     Duration max_backlog{};
     for (const auto& [time, unit] : releases) {
-      std::vector<PieceId> pieces{PieceId::ForUnit(unit)};
-      if (kMap.GetSlot(pieces[0]) == failed_slot) pieces = PlanViewerReconstruction(kMap, 0, unit, ViewerXor::kPrefix);
+      std::vector<Term> pieces{{PieceId::ForUnit(unit)}};
+      if (kMap.GetSlot(pieces[0].piece) == failed_slot)
+        pieces = PlanViewerReconstruction(kMap, 0, unit, ViewerXor::kPrefix);
       if (!kept_units.insert(unit).second) pieces.resize(1);
-      for (const PieceId piece : pieces) {
+      for (const auto& [piece, coefficient] : pieces) {
         WallTime& idle_time = idle_times[kMap.GetSlot(piece)];
         idle_time = std::max(idle_time, time) + FromSeconds(GetUnitLength(unit) / kNodeBytesPerSecond);
         max_backlog = std::max(max_backlog, idle_time - time);

@@ -10,8 +10,8 @@ TransferSchedule BuildTransferSchedule(const StripeMap& map, std::span<const Uni
     transfers.release_s = static_cast<int32_t>(std::chrono::round<std::chrono::seconds>(units[unit].playhead).count());
     transfers.length_s = static_cast<float>(8.0 * units[unit].length / bits_per_second);
     transfers.slot = map.GetSlot(PieceId::ForUnit(unit));
-    for (const PieceId piece : PlanViewerReconstruction(map, mirror_level, unit, viewer_xor)) {
-      if (piece.is_parity) {
+    for (const auto& [piece, coefficient] : PlanViewerReconstruction(map, mirror_level, unit, viewer_xor)) {
+      if (piece.is_parity()) {
         transfers.parity_slot = map.GetSlot(piece);
         ++transfers.parity_read_count;
       } else {

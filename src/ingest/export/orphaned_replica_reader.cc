@@ -1,7 +1,6 @@
 #include "ingest/export/orphaned_replica_reader.h"
 
 #include "base/sha256.h"
-#include "base/xor.h"
 #include "erasure/piece_info.h"
 #include "erasure/reconstruction_plan.h"
 #include "protocol/slot_target.h"
@@ -54,18 +53,26 @@ Task<std::vector<Buffer>> OrphanedReplicaReader::ReadPieces(const Manifest& mani
 Task<Buffer> OrphanedReplicaReader::ReadOrReconstructPiece(const Manifest& manifest, PieceId piece) {
   auto stored = co_await ReadStoredPiece(manifest, piece);
   if (stored) co_return stored;
-  Buffer sum = Buffer::AllocateZeroed(GetPieceLength(manifest, map_, piece));
-  // One term at a time, so that a reconstruction needs no more memory than a read.
-  for (const PieceId term : PlanPieceReconstruction(map_, piece)) {
-    const auto bytes = co_await ReadStoredPiece(manifest, term);
-    if (!bytes) {
-      co_return MakeError(ErrorCode::kUnavailable,
-                          "cannot read or reconstruct unit {} from the former nodes of group {}: {}, and {}",
-                          piece.index, location_.replica().group(), stored.error().message, bytes.error().message);
+  std::string errors = stored.error().message;
+  for (SlotMask failed_slots = GetSlotBit(map_.GetSlot(piece)); map_.scheme.CanTolerate(failed_slots);) {
+    const SlotMask avoided_slots = failed_slots;
+    const std::vector<Term> terms = PlanPieceReconstruction(map_, piece, avoided_slots);
+    Buffer sum = Buffer::AllocateZeroed(GetPieceLength(manifest, map_, piece));
+    // One term at a time, so that a reconstruction needs no more memory than a read.
+    for (const Term& term : terms) {
+      const auto bytes = co_await ReadStoredPiece(manifest, term.piece);
+      if (!bytes) {
+        failed_slots |= GetSlotBit(map_.GetSlot(term.piece));
+        errors += ", and " + bytes.error().message;
+        break;
+      }
+      AddScaledBytes(term.coefficient, bytes->span(), sum.mutable_span());
     }
-    XorBytes(sum.span(), bytes->span(), sum.mutable_span());
+    if (failed_slots == avoided_slots) co_return sum;
   }
-  co_return sum;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "cannot read or reconstruct unit {} from the former nodes of group {}: {}", piece.index,
+                      location_.replica().group(), errors);
 }
 
 Task<Buffer> OrphanedReplicaReader::ReadStoredPiece(const Manifest& manifest, PieceId piece) {

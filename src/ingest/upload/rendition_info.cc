@@ -65,7 +65,8 @@ proto::RenditionInfo SummarizeRendition(const Manifest& manifest, ErasureScheme 
 
   StripeMap map{.scheme = scheme, .unit_count = manifest.unit_count()};
   map.tail_layer_masks = ChooseCompactLayers(manifest, map);
-  info.set_parity_bytes(CountLayerBytes(manifest, map, 0));
+  const uint64_t trailer_bytes = scheme.HasQParity() ? uint64_t{kQTrailerLength} * map.GetStripeCount() : 0;
+  info.set_parity_bytes((scheme.parity_count() * CountLayerBytes(manifest, map, 0)) + trailer_bytes);
   for (uint32_t layer = 1; layer <= scheme.GetMaxMirrorLevel(); ++layer) {
     info.add_mirror_layer_bytes(CountLayerBytes(manifest, map, layer));
   }

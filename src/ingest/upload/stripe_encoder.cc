@@ -1,6 +1,7 @@
 #include "ingest/upload/stripe_encoder.h"
 
 #include "base/xor.h"
+#include "erasure/piece_info.h"
 
 namespace stripecast {
 
@@ -24,6 +25,13 @@ Result<> StripeEncoder::AddUnit(const SourceUnit& unit) {
   const Buffer previous_parity = parity_;
   if (unit.data.size() > parity_.size()) parity_ = Buffer::Allocate(unit.data.size());
   XorBytes(previous_parity.span(), unit.data.span(), parity_.mutable_span());
+  if (map_.scheme.HasQParity()) {
+    if (const size_t length = parity_.size() + kQTrailerLength; length > q_parity_.size()) {
+      const Buffer previous_q_parity = std::exchange(q_parity_, Buffer::Allocate(length));
+      XorBytes(previous_q_parity.span(), {}, q_parity_.mutable_span());
+    }
+    AddScaledBytes(map_.GetCoefficient(PieceKind::kQParity, index), unit.data.span(), q_parity_.mutable_span());
+  }
   if (map_.GetStripe(index + 1) != map_.GetStripe(index)) FinishStripe();
   return {};
 }
@@ -31,6 +39,10 @@ Result<> StripeEncoder::AddUnit(const SourceUnit& unit) {
 void StripeEncoder::FinishStripe() {
   if (parity_.empty()) return;
   pieces_by_slot_[map_.GetSlot(PieceId::ForParity(map_.GetStripeCount() - 1))].push_back(std::exchange(parity_, {}));
+  if (q_parity_.empty()) return;
+  const PieceId q_piece = PieceId::ForQParity(map_.GetStripeCount() - 1);
+  WriteTrailer(manifest_, map_, q_piece, q_parity_.mutable_span());
+  pieces_by_slot_[map_.GetSlot(q_piece)].push_back(std::exchange(q_parity_, {}));
 }
 
 std::vector<SlotPieces> StripeEncoder::TakePieces() {

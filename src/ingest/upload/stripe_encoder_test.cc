@@ -12,8 +12,9 @@ namespace {
 
 RC_GTEST_PROP(StripeEncoderTest, EachSlotGetsThePiecesOfTheStripeMap, (uint64_t seed)) {
   const auto units = *rc::gen::nonEmpty(rc::gen::container<std::vector<std::string>>(rc::gen::nonEmpty<std::string>()));
-  const StripeMap map{ErasureScheme(*rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1)), seed,
-                      static_cast<UnitIndex>(units.size())};
+  const uint32_t group_size = *rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1);
+  const StripeMap map{ErasureScheme(group_size, group_size < kMinDualParityGroupSize ? 1 : *rc::gen::element(1, 2)),
+                      seed, static_cast<UnitIndex>(units.size())};
   StripeEncoder encoder(map.scheme, seed);
   std::vector<std::string> files(map.scheme.group_size());
   for (const std::string& unit : units) {

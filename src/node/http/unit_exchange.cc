@@ -141,7 +141,7 @@ Result<UnitPlan> UnitExchange::PlanUnit(const ReplicaLayout& replica) const {
   proto::Schedule schedule;
   schedule.set_first_unit(unit);  // The client holds no XOR of earlier units.
   return UnitPlanner(ticket_, replica.map, replica.manifest.timeline, schedule)
-      .PlanRequest(unit, /*is_reconstructed=*/holder != own_slot_, /*epoch=*/0);
+      .PlanRequest(unit, /*is_reconstructed=*/holder != own_slot_, /*epoch=*/0, /*offset=*/0, request_.avoided_slots);
 }
 
 void UnitExchange::Update() {

@@ -25,6 +25,7 @@ proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config) {
   proto::GroupConfig viewer_config;
   viewer_config.set_group(config.group());
   viewer_config.set_version(config.version());
+  viewer_config.set_parity_count(config.parity_count());
   for (const auto& slot : config.slots()) viewer_config.add_slots()->set_viewer_address(slot.viewer_address());
   return viewer_config;
 }

@@ -82,6 +82,7 @@ void UnitDelivery::SetPriority(const Priority& priority) {
 
 void UnitDelivery::Start() {
   is_running_ = true;
+  input_selector_ = InputSelector();
   const uint32_t mirror_level = GetMirrorLevel();
   if (plan_.is_reconstructed) return Reconstruct(mirror_level);
   read_id_ = stream_.context.data_path.piece_reader().Read(
@@ -104,30 +105,52 @@ void UnitDelivery::Stop() {
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  const ReconstructionCache::Key key{stream_.replica->id, unit_, plan_.prefix_begin};
-  if (const Buffer kept = stream_.context.reconstructions.FindUnit(key); !kept.empty()) {
-    return stream_.context.node.runtime.loop.Post(
-        lifetime_.Bind([this, kept] { StartTransfer(kept, plan_.prefix_begin); }));
+  const ReplicaLayout& replica = *stream_.replica;
+  UnitReconstruction reconstruction;
+  const auto plan_chain = [&](SlotMask avoided_slots) {
+    reconstruction =
+        PlanUnitReconstruction(replica.map, {unit_, mirror_level, avoided_slots, unit_ - plan_.prefix_begin});
+    return GetInputSlots(replica.map, reconstruction.terms);
+  };
+  // This node is the last hop in any case.
+  const SlotMask suspected_slots = stream_.context.membership.GetSuspectedSlots() & ~GetSlotBit(replica.key.slot);
+  if (!input_selector_.PlanAttempt(plan_.avoided_slots, suspected_slots, plan_chain)) {
+    SendFailure(input_selector_.error(), stream_.context.store.IsLost(replica.id, PieceId::ForUnit(unit_)));
+    return Finish();
   }
-  chain_request_ = stream_.context.data_path.chain_executor().ComputeXor(
+
+  const UnitIndex prefix_begin = reconstruction.prefix_coefficient == 0 ? unit_ : plan_.prefix_begin;
+  if (const Buffer kept = stream_.context.reconstructions.FindUnit({replica.id, unit_, prefix_begin}); !kept.empty()) {
+    return stream_.context.node.runtime.loop.Post(
+        lifetime_.Bind([this, kept, prefix_begin] { StartTransfer(kept, prefix_begin); }));
+  }
+  chain_request_ = stream_.context.data_path.chain_executor().ComputeSum(
       {.replica = stream_.replica,
-       .pieces = PlanUnitReconstruction(stream_.replica->map, mirror_level, unit_, plan_.prefix_begin),
-       .length = stream_.replica->manifest.unit_lengths[unit_],
+       .terms = std::move(reconstruction.terms),
+       .length = replica.manifest.unit_lengths[unit_],
        .priority = GetChainPriority(),
        .first_unplayed_unit = unit_ + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
-      lifetime_.Bind([this, key, mirror_level](Result<ChecksummedBuffer> data) {
-        chain_request_.reset();
-        if (data) {
-          stream_.context.reconstructions.OfferUnit(key, data->buffer);
-          return StartTransfer(data->buffer, plan_.prefix_begin);
-        }
-        // Mirror layers only save traffic: the stripe itself may still be whole.
-        if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
-
-        SendFailure(data.error(), stream_.context.store.IsLost(stream_.replica->id, PieceId::ForUnit(unit_)));
-        Finish();
+      lifetime_.Bind([this, mirror_level, prefix_begin](ChainExecutor::Outcome outcome) {
+        HandleChainOutcome(std::move(outcome), mirror_level, prefix_begin);
       }));
+}
+
+void UnitDelivery::HandleChainOutcome(ChainExecutor::Outcome outcome, uint32_t mirror_level, UnitIndex prefix_begin) {
+  chain_request_.reset();
+  const ReplicaLayout& replica = *stream_.replica;
+  // A viewer that adds a prefix verifies the unit itself.
+  if (outcome.data && prefix_begin == unit_ && outcome.data->checksum != replica.manifest.unit_checksums[unit_]) {
+    outcome.data = MakeError(ErrorCode::kUnavailable, "unit {} was reconstructed with a wrong checksum", unit_);
+  }
+  if (outcome.data) {
+    stream_.context.reconstructions.OfferUnit({replica.id, unit_, prefix_begin}, outcome.data->buffer);
+    return StartTransfer(outcome.data->buffer, prefix_begin);
+  }
+  // Mirror layers only save traffic: the stripe itself may still be whole.
+  if (outcome.data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
+  input_selector_.RecordFailure(outcome.data.error(), outcome.faulty_slots);
+  Reconstruct(mirror_level);
 }
 
 void UnitDelivery::StartTransfer(const Buffer& data, UnitIndex prefix_begin) {

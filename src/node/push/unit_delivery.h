@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/push/delivery_context.h"
+#include "node/reconstruction/input_selector.h"
 #include "protocol/unit_plan.h"
 
 namespace stripecast {
@@ -63,6 +64,7 @@ class UnitDelivery {
   void Start();
   void Stop();
   void Reconstruct(uint32_t mirror_level);
+  void HandleChainOutcome(ChainExecutor::Outcome outcome, uint32_t mirror_level, UnitIndex prefix_begin);
   void StartTransfer(const Buffer& data, UnitIndex prefix_begin);
   void QueueReleasedBytes();
   void HandleTurn(size_t length);
@@ -85,6 +87,7 @@ class UnitDelivery {
   bool is_finished_ = false;
   DiskScheduler::OperationId read_id_ = 0;
   std::optional<ChainExecutor::RequestId> chain_request_;  // While the reconstruction is in progress.
+  InputSelector input_selector_;
   Buffer data_;
   std::optional<EgressScheduler::Transfer> transfer_;
   Lifetime lifetime_;

@@ -62,14 +62,15 @@ ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership,
   membership.AddObserver(lifetime_.Bind([this] { links_.DropStaleLinks(); }));
 }
 
-ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
+ChainExecutor::RequestId ChainExecutor::ComputeSum(const Request& request, Callback<Outcome> done) {
   const std::optional<SlotIndex> own_slot = membership_.GetSlot();
   if (!own_slot) {
-    PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
+    loop_.Post(
+        [done = std::move(done)]() mutable { done({MakeError(ErrorCode::kUnavailable, "this node has no slot")}); });
     return {};
   }
 
-  ResultKey key{request.replica->id, request.length, request.pieces};
+  ResultKey key{request.replica->id, request.length, request.terms};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
     const RequestId id{hop.id, hop.completions.size()};
@@ -90,7 +91,7 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
   *common_task.mutable_priority() = EncodePriority(request.priority);
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
   common_task.mutable_batch_parts()->Add(request.batch_parts.begin(), request.batch_parts.end());
-  const auto tasks = PlanChain(request.replica->manifest, request.replica->map, request.pieces,
+  const auto tasks = PlanChain(request.replica->manifest, request.replica->map, request.terms,
                                {*own_slot, hop.id, request.is_collector}, common_task);
 
   proto::ChainMessage message;
@@ -142,7 +143,10 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
     const auto hop = hops_.find(message.chain_id());
     if (hop == hops_.end()) return;
     hop->second.failure_recipients &= ~GetSlotBit(message.sender_slot());
-    return FailHop(hop->second, DecodeError(message.failure()));
+    // A hop that has lost its connection with this node blames this node.
+    const bool is_own_slot = message.faulty_slots() == membership_.GetSlot().transform(GetSlotBit);
+    return FailHop(hop->second, DecodeError(message.failure()),
+                   is_own_slot ? GetSlotBit(message.sender_slot()) : message.faulty_slots());
   }
   if (message.has_priority()) {
     if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
@@ -162,12 +166,12 @@ void ChainExecutor::OnPeerFailure(SlotIndex slot, const Error& error) {
   for (auto next = hops_.begin(); next != hops_.end();) {
     Hop& hop = next++->second;
     // This also notifies that peer, on a new connection: after a reboot it knows nothing of the one that failed.
-    if (HasSlot(hop.required_peers, slot)) FailHop(hop, error);
+    if (HasSlot(hop.required_peers, slot)) FailHop(hop, error, GetSlotBit(slot));
   }
   ForgetOldPartials();
   for (SentPartial& partial : sent_partials_) {
     if (partial.downstream_slot == slot)
-      SendFailure(partial.chain, std::exchange(partial.failure_recipients, 0), error);
+      SendFailure(partial.chain, std::exchange(partial.failure_recipients, 0), error, GetSlotBit(slot));
   }
 }
 
@@ -187,6 +191,7 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
   const proto::HopTask& task = message.task();
   hop.failure_recipients = GetSlotBit(message.sender_slot());
   if (task.length() == 0 || task.length() > kMaxUnitLength || task.slice_length() == 0 || task.pieces().empty() ||
+      (!task.coefficients().empty() && std::ssize(task.coefficients()) != task.pieces_size()) ||
       std::cmp_greater_equal(task.downstream_slot(), membership_.GetGroupConfig().slots_size())) {
     return FailHop(hop, {ErrorCode::kInvalidArgument, "invalid hop task: " + task.ShortDebugString()});
   }
@@ -212,7 +217,7 @@ void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(), upstream_lengths);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
-    if (!replica) return FailHop(hop, replica.error());
+    if (!replica) return FailLocalRead(hop, replica.error());
     ReadLocalPieces(hop, *replica);
   }));
 }
@@ -238,7 +243,9 @@ void ChainExecutor::SetHopPriority(Hop& hop, const proto::HopPriority& priority)
 
 void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
   const UnitIndex first_unplayed_unit = hop.task.first_unplayed_unit();
-  for (const uint64_t code : hop.task.pieces()) {
+  for (int index = 0; index < hop.task.pieces_size(); ++index) {
+    const uint64_t code = hop.task.pieces(index);
+    const FieldElement coefficient = hop.task.coefficients().empty() ? 1 : hop.task.coefficients()[index];
     const PieceId piece = PieceId::Decode(code);
     if (!replica->map.IsValidPiece(piece)) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the replica has no piece {}", code)});
@@ -247,14 +254,14 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
     if (!part && !hop.task.batch_parts().empty()) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the batch has no part for piece {}", code)});
     }
-    const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity && piece.index >= first_unplayed_unit;
-    const auto add_piece = [this, &hop, part](Result<ChecksummedBuffer> data) {
-      if (!data) return FailHop(hop, data.error());
+    const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity() && piece.index >= first_unplayed_unit;
+    const auto add_piece = [this, &hop, part, coefficient](Result<ChecksummedBuffer> data) {
+      if (!data) return FailLocalRead(hop, data.error());
       if (part) {
         const ByteSpan bytes = data->buffer.span();
-        hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)));
+        hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)), coefficient);
       } else {
-        hop.partial->AddLocalPiece(std::exchange(*data, {}));
+        hop.partial->AddLocalPiece(std::exchange(*data, {}), coefficient);
       }
       AdvanceHop(hop);
     };
@@ -278,7 +285,7 @@ void ChainExecutor::AdvanceHop(Hop& hop) {
   }
   completed_chains_.Increment();
   chain_seconds_.Increment(ToSeconds(loop_.Now() - hop.start_time));
-  FinishHop(hop, ChecksummedBuffer{hop.partial->output(), hop.output_checksum});
+  FinishHop(hop, {ChecksummedBuffer{hop.partial->output(), hop.output_checksum}});
 }
 
 void ChainExecutor::SendSlice(Hop& hop, size_t offset, size_t length) {
@@ -299,20 +306,25 @@ void ChainExecutor::ForgetOldPartials() {
   while (!sent_partials_.empty() && sent_partials_.front().time < oldest_time) sent_partials_.pop_front();
 }
 
-void ChainExecutor::SendFailure(ChainId id, SlotMask recipients, const Error& error) {
+void ChainExecutor::SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots) {
   proto::ChainMessage message;
+  message.set_faulty_slots(faulty_slots);
   message.set_chain_id(id);
   EncodeError(error, *message.mutable_failure());
   SendToSlots(recipients, message);
 }
 
-void ChainExecutor::FailHop(Hop& hop, const Error& error) {
-  SendFailure(hop.id, hop.failure_recipients, error);
+void ChainExecutor::FailHop(Hop& hop, const Error& error, SlotMask faulty_slots) {
+  SendFailure(hop.id, hop.failure_recipients, error, faulty_slots);
   if (!hop.completions.empty()) failed_chains_.Increment();
-  FinishHop(hop, std::unexpected(error));
+  FinishHop(hop, {std::unexpected(error), faulty_slots});
 }
 
-void ChainExecutor::FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result) {
+void ChainExecutor::FailLocalRead(Hop& hop, const Error& error) {
+  FailHop(hop, error, membership_.GetSlot().transform(GetSlotBit).value_or(0));
+}
+
+void ChainExecutor::FinishHop(Hop& hop, const Outcome& outcome) {
   if (hop.partial) {
     const double ingress_ratio = static_cast<double>(hop.received_byte_count) / hop.task.length();
     max_ingress_ratio_.Set(std::max(max_ingress_ratio_.Value(), ingress_ratio));
@@ -320,7 +332,8 @@ void ChainExecutor::FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result)
   const auto shareable = shareable_chains_.find(hop.result_key);
   if (shareable != shareable_chains_.end() && shareable->second == hop.id) shareable_chains_.erase(shareable);
   for (auto& completion : hop.completions) {
-    PostResult(loop_, Completion<ChecksummedBuffer>(lifetime_.Bind(std::move(completion))), result);
+    loop_.Post(
+        lifetime_.Bind([completion = std::move(completion), outcome]() mutable { completion(std::move(outcome)); }));
   }
   for (const DiskScheduler::OperationId read : hop.reads) disk_scheduler_.Cancel(read);
   hops_.erase(ChainId{hop.id});

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "erasure/reconstruction_plan.h"
 #include "node/reconstruction/partial_xor.h"
 #include "node/reconstruction/peer_links.h"
 #include "node/reconstruction/piece_reader.h"
@@ -13,12 +14,12 @@
 
 namespace stripecast {
 
-// Computes the XOR of pieces that are spread over a group, for failover, repair, mirrors and rebuild alike.
+// Computes the sum of pieces that are spread over a group, for failover, repair, mirrors and rebuild alike.
 //
 // The node that needs the result is the last hop. It sends a task to every other slot with an input; all hops read
-// their disks in parallel, and each XORs its pieces into the partial from the hop before it, slice by slice. No node
-// receives more than one partial. The last hop verifies the result against the checksum that the hops combined from
-// their verified inputs. Not thread-safe.
+// their disks in parallel, and each scales its pieces and XORs them into the partial from the hop before it, slice by
+// slice. No node receives more than one partial. The last hop verifies the result against the checksum that the hops
+// combined from their verified inputs. Not thread-safe.
 class ChainExecutor : private PeerLinks::Observer {
  public:
   using ChainId = uint64_t;
@@ -30,7 +31,7 @@ class ChainExecutor : private PeerLinks::Observer {
 
   struct Request {
     ReplicaHandle replica;  // Need not be stored on this node.
-    std::vector<PieceId> pieces;
+    std::vector<Term> terms;
     uint32_t length = 0;
     Priority priority;
     UnitIndex first_unplayed_unit = 0;  // See HopTask.
@@ -39,12 +40,17 @@ class ChainExecutor : private PeerLinks::Observer {
     std::vector<proto::BatchPart> batch_parts;  // See HopTask.
   };
 
+  struct Outcome {
+    Result<ChecksummedBuffer> data;
+    SlotMask faulty_slots = 0;  // After a failure: the slot whose piece or connection failed, if that is known.
+  };
+
   ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,
                 DiskScheduler& disk_scheduler, EgressScheduler& egress);
 
   // Requests for the same result share one chain, which runs at the highest of their priorities. Fails with kDataLoss
   // if an input is corrupt or missing.
-  RequestId ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
+  RequestId ComputeSum(const Request& request, Callback<Outcome> done);
   // Withdraws one request, whose completion may or may not run. All hops stop once the chain has no request left.
   void CancelRequest(RequestId id);
   // Reorders the waiting reads and transfers of all hops.
@@ -54,7 +60,7 @@ class ChainExecutor : private PeerLinks::Observer {
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
 
  private:
-  using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<PieceId>>;
+  using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<Term>>;
 
   // This node's part in one chain.
   struct Hop {
@@ -75,7 +81,7 @@ class ChainExecutor : private PeerLinks::Observer {
 
     ResultKey result_key;  // The rest is for the last hop only.
     Checksum output_checksum = 0;
-    std::vector<Completion<ChecksummedBuffer>> completions;
+    std::vector<Callback<Outcome>> completions;
     std::map<size_t, Priority> request_priorities;  // By index in completions; without the cancelled ones.
     Lifetime lifetime;
   };
@@ -103,9 +109,10 @@ class ChainExecutor : private PeerLinks::Observer {
   void AdvanceHop(Hop& hop);
   void SendSlice(Hop& hop, size_t offset, size_t length);
   void ForgetOldPartials();
-  void SendFailure(ChainId id, SlotMask recipients, const Error& error);
-  void FailHop(Hop& hop, const Error& error);
-  void FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result);
+  void SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots);
+  void FailHop(Hop& hop, const Error& error, SlotMask faulty_slots = 0);
+  void FailLocalRead(Hop& hop, const Error& error);
+  void FinishHop(Hop& hop, const Outcome& outcome);
 
   EventLoop& loop_;
   const Membership& membership_;

@@ -20,13 +20,15 @@ uint32_t GetPartialLength(const Manifest& manifest, const StripeMap& map, const 
 }  // namespace
 
 std::map<SlotIndex, proto::HopTask> PlanChain(const Manifest& manifest, const StripeMap& map,
-                                              std::span<const PieceId> pieces, ChainShape shape,
+                                              std::span<const Term> terms, ChainShape shape,
                                               const proto::HopTask& common_task) {
   std::map<SlotIndex, proto::HopTask> tasks{{shape.last_slot, common_task}};
   std::vector<SlotIndex> order;
-  for (const PieceId piece : pieces) {
+  const bool is_xor = std::ranges::all_of(terms, [](const Term& term) { return term.coefficient == 1; });
+  for (const auto& [piece, coefficient] : terms) {
     const auto [entry, is_new] = tasks.try_emplace(map.GetSlot(piece), common_task);
     entry->second.add_pieces(piece.Encode());
+    if (!is_xor) entry->second.mutable_coefficients()->push_back(static_cast<char>(coefficient));
     if (is_new) order.push_back(entry->first);
   }
   if (!order.empty()) std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(shape.rotation % order.size()));

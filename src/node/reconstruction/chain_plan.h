@@ -5,7 +5,7 @@
 #include <span>
 
 #include "erasure/manifest.h"
-#include "erasure/stripe_map.h"
+#include "erasure/reconstruction_plan.h"
 #include "protocol/chain.pb.h"
 
 namespace stripecast {
@@ -19,7 +19,7 @@ struct ChainShape {
 // Returns each slot's task: `common_task` with the slot's pieces, neighbors and output length. Hops run in ascending
 // order of their pieces' lengths, so no partial needs zero padding.
 std::map<SlotIndex, proto::HopTask> PlanChain(const Manifest& manifest, const StripeMap& map,
-                                              std::span<const PieceId> pieces, ChainShape shape,
+                                              std::span<const Term> terms, ChainShape shape,
                                               const proto::HopTask& common_task);
 
 struct ByteRange {

@@ -2,13 +2,31 @@
 
 #include "erasure/piece_info.h"
 #include "erasure/reconstruction_plan.h"
+#include "node/reconstruction/input_selector.h"
 #include "protocol/replica_reader.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
+namespace {
+
+// Returns `sums`, the concatenated results of `pieces`, with their trailers.
+Buffer CompletePieces(const ReplicaLayout& replica, std::span<const PieceId> pieces, const Buffer& sums) {
+  if (std::ranges::count(pieces, PieceKind::kQParity, &PieceId::kind) == 0) return sums;
+  Buffer bytes = Buffer::CopyFrom(sums.span());  // Other requests may share the result of a chain.
+  size_t offset = 0;
+  for (const PieceId piece : pieces) {
+    const uint32_t length = GetPieceLength(replica.manifest, replica.map, piece);
+    WriteTrailer(replica.manifest, replica.map, piece, bytes.mutable_span().subspan(offset, length));
+    offset += length;
+  }
+  return bytes;
+}
+
+}  // namespace
 
 DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaStore& store)
     : loop_(context.runtime.loop),
+      membership_(membership),
       egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s)),
       disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
                       FromSeconds(context.options.delivery.slack_guard_s), egress_),
@@ -24,24 +42,50 @@ void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass p
       });
 }
 
-void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,
-                                 BackgroundClass priority, Completion<Buffer> done) {
-  ChainExecutor::Request request{.replica = replica, .priority = GetPriority(priority)};
+Task<Buffer> DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options) {
+  auto batch = co_await ComputeBatch(replica, pieces, options);
+  if (batch || batch.error().code != ErrorCode::kDataLoss || pieces.size() == 1 || !replica->map.scheme.HasQParity()) {
+    co_return batch;
+  }
+  // The corrupt inputs may be in different stripes, each of which has enough others.
+  std::vector<Task<Buffer>> computations;
+  for (const PieceId piece : pieces) computations.push_back(ComputeBatch(replica, {piece}, options));
+  const auto results = co_await CollectResults(std::move(computations));
+  if (!results) co_return ForwardError(results);
+  co_return Buffer::Concatenate(*results);
+}
+
+Task<Buffer> DataPath::ComputeBatch(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options) {
+  const StripeMap& map = replica->map;
+  ChainExecutor::Request request{.replica = replica, .priority = GetPriority(options.priority)};
   for (const PieceId piece : pieces) {
-    std::ranges::copy(plan_piece(replica->map, piece), std::back_inserter(request.pieces));
     proto::BatchPart& part = request.batch_parts.emplace_back();
-    part.set_stripe(GetPieceStripe(replica->map, piece));
-    part.set_length(GetPieceLength(replica->manifest, replica->map, piece));
+    part.set_stripe(GetPieceStripe(map, piece));
+    part.set_length(GetPieceLength(replica->manifest, map, piece));
     request.length += part.length();
   }
   if (pieces.size() == 1) request.batch_parts.clear();  // Saves each hop a copy.
-  chain_executor_.ComputeXor(
-      request, [replica, pieces = std::move(pieces), done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
-        if (!data) return done(ForwardError(data));
-        const auto verified = VerifyPieces(replica->manifest, replica->map, pieces, data->buffer.span());
-        if (!verified) return done(ForwardError(verified));
-        done(std::move(data->buffer));
-      });
+
+  const auto plan_batch = [&](SlotMask avoided_slots) {
+    request.terms.clear();
+    for (const PieceId piece : pieces)
+      std::ranges::copy(options.plan_piece(map, piece, avoided_slots), std::back_inserter(request.terms));
+    return GetInputSlots(map, request.terms);
+  };
+  InputSelector selector(options.lost_slots);
+  while (selector.PlanAttempt(options.avoided_slots, membership_.GetSuspectedSlots(), plan_batch)) {
+    const auto outcome =
+        co_await CallAsync<ChainExecutor::Outcome>(&ChainExecutor::ComputeSum, chain_executor_, request);
+    if (!outcome->data) {
+      selector.RecordFailure(outcome->data.error(), outcome->faulty_slots);
+      continue;
+    }
+    Buffer bytes = CompletePieces(*replica, pieces, outcome->data->buffer);
+    const auto verified = VerifyPieces(replica->manifest, map, pieces, bytes.span());
+    if (!verified) co_return ForwardError(verified);
+    co_return bytes;
+  }
+  co_return std::unexpected(selector.error());
 }
 
 void DataPath::SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) {

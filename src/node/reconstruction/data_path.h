@@ -16,15 +16,17 @@ class DataPath final : public BackgroundIo {
   ChainExecutor& chain_executor() { return chain_executor_; }
 
   void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
-  void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,
-                         BackgroundClass priority, Completion<Buffer> done) override;
+  Task<Buffer> ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options) override;
   void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
 
  private:
+  // Runs chains until one succeeds or no plan avoids the slots that have failed.
+  Task<Buffer> ComputeBatch(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options);
   [[nodiscard]] Priority GetPriority(BackgroundClass background_class) const;
 
   EventLoop& loop_;
+  const Membership& membership_;
   EgressScheduler egress_;
   DiskScheduler disk_scheduler_;
   PieceReader piece_reader_;

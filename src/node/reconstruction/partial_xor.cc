@@ -10,8 +10,13 @@ PartialXor::PartialXor(size_t length, size_t local_piece_count, const std::map<S
     upstreams_[slot].length = std::min(upstream_length, length);
 }
 
-void PartialXor::AddLocalPiece(const ChecksummedBuffer& piece) {
+void PartialXor::AddLocalPiece(ChecksummedBuffer piece, FieldElement coefficient) {
   --missing_piece_count_;
+  if (coefficient != 1) {
+    Buffer product = Buffer::AllocateZeroed(std::min(length_, piece.buffer.size()));
+    AddScaledBytes(coefficient, piece.buffer.span(), product.mutable_span());
+    piece = {product, ComputeChecksum(product.span())};
+  }
   const Buffer data = piece.buffer.Slice(0, std::min(length_, piece.buffer.size()));
   const Checksum checksum =
       piece.buffer.size() > length_ ? ComputeChecksum(data.span()) : PadChecksum(piece.checksum, length_ - data.size());
@@ -25,10 +30,9 @@ void PartialXor::AddLocalPiece(const ChecksummedBuffer& piece) {
   local_sum_ = std::move(sum);
 }
 
-void PartialXor::AddLocalPieceAt(size_t offset, ByteSpan piece) {
+void PartialXor::AddLocalPieceAt(size_t offset, ByteSpan piece, FieldElement coefficient) {
   if (local_sum_.empty()) local_sum_ = Buffer::AllocateZeroed(length_);
-  const MutableByteSpan part = local_sum_.mutable_span().subspan(offset, piece.size());
-  XorBytes(part, piece, part);
+  AddScaledBytes(coefficient, piece, local_sum_.mutable_span().subspan(offset, piece.size()));
   if (--missing_piece_count_ == 0) local_checksum_ = ComputeChecksum(local_sum_.span());
 }
 

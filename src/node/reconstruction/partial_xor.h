@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "base/galois_field.h"
 #include "base/ids.h"
 
 namespace stripecast {
@@ -16,17 +17,17 @@ struct PartialSlice {
   Checksum checksum = 0;  // Of the whole partial; set in the last slice.
 };
 
-// The arithmetic of one hop: the XOR of local pieces and upstream partials, produced slice by slice as inputs arrive.
-// A chain hop has at most one upstream slot, and a collector has several. It does no I/O. Not thread-safe.
+// The arithmetic of one hop: the XOR of scaled local pieces and upstream partials, produced slice by slice as inputs
+// arrive. A chain hop has at most one upstream slot, and a collector has several. It does no I/O. Not thread-safe.
 class PartialXor {
  public:
   // An upstream partial that is shorter than `length` counts as padded with zeros.
   PartialXor(size_t length, size_t local_piece_count, const std::map<SlotIndex, size_t>& upstream_lengths);
 
-  // Adds a verified piece of any length.
-  void AddLocalPiece(const ChecksummedBuffer& piece);
+  // Adds `coefficient` times a verified piece of any length.
+  void AddLocalPiece(ChecksummedBuffer piece, FieldElement coefficient = 1);
   // Likewise for one part of a batch. `piece` must end within the output. Do not mix the two methods.
-  void AddLocalPieceAt(size_t offset, ByteSpan piece);
+  void AddLocalPieceAt(size_t offset, ByteSpan piece, FieldElement coefficient = 1);
   // Fails if the slice is not the next one of an upstream slot.
   Result<> AddUpstreamSlice(PartialSlice slice);
 

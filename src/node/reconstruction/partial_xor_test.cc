@@ -24,15 +24,17 @@ TEST(PartialXorTest, CombinesInputsOfAnyLengthAndTheirChecksums) {
     }
     PartialXor partial(length, piece_count, upstream_lengths);
     std::vector<uint8_t> expected(length);
-    const auto add_to_expected = [&](const Buffer& input) {
-      for (size_t i = 0; i < std::min(length, input.size()); ++i) expected[i] ^= input.span()[i];
+    const auto add_to_expected = [&](const Buffer& input, FieldElement coefficient = 1) {
+      for (size_t i = 0; i < std::min(length, input.size()); ++i)
+        expected[i] ^= MultiplyElements(coefficient, input.span()[i]);
     };
 
     for (size_t i = 0; i < piece_count; ++i) {
       RC_ASSERT(partial.Advance().empty());
       const ChecksummedBuffer piece = GenerateBytes(*rc::gen::inRange(1, 400));
-      partial.AddLocalPiece(piece);
-      add_to_expected(piece.buffer);
+      const FieldElement coefficient = *rc::gen::element(1, 1, 2, 0x8E);
+      partial.AddLocalPiece(piece, coefficient);
+      add_to_expected(piece.buffer, coefficient);
     }
     size_t output_length = partial.Advance().size();
     for (const auto& [slot, upstream_length] : upstream_lengths) {
@@ -82,7 +84,7 @@ TEST(ChainPlanTest, NoPartialIsLongerThanItsOwnPieceOrTheResult) {
   proto::HopTask common_task;
   common_task.set_length(50);
   const SlotIndex last_slot = map.GetSlot(PieceId::ForParity(0));
-  const auto tasks = PlanChain(manifest, map, PlanUnitReconstruction(map, 0, 0, 0), {last_slot, 1}, common_task);
+  const auto tasks = PlanChain(manifest, map, PlanUnitReconstruction(map, {}).terms, {last_slot, 1}, common_task);
 
   std::vector<uint32_t> lengths;
   for (const proto::HopTask* task = &tasks.at(last_slot); !task->upstreams().empty();) {
@@ -96,9 +98,9 @@ TEST(ChainPlanTest, NoPartialIsLongerThanItsOwnPieceOrTheResult) {
 TEST(ChainPlanTest, OnlyACollectorHasSeveralInputs) {
   const Manifest manifest = CreateManifest(std::vector<uint32_t>(7, 100));
   const StripeMap map{.scheme = ErasureScheme(8), .seed = 3, .unit_count = 7};
-  std::vector<PieceId> pieces{PieceId::ForParity(0)};
-  for (UnitIndex unit = 1; unit < 7; ++unit) pieces.push_back(PieceId::ForUnit(unit));
-  const SlotIndex last_slot = map.GetSlot(pieces[2]);
+  std::vector<Term> pieces{{PieceId::ForParity(0)}};
+  for (UnitIndex unit = 1; unit < 7; ++unit) pieces.push_back({PieceId::ForUnit(unit)});
+  const SlotIndex last_slot = map.GetSlot(pieces[2].piece);
 
   int input_count = 0;
   for (const auto& [slot, task] : PlanChain(manifest, map, pieces, {last_slot, 4, false}, {})) {

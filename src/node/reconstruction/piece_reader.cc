@@ -51,8 +51,8 @@ Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result
     if (!read && !IndicatesDamage(read.error())) return ForwardError(read);
     store_.ReportDamage(replica.id, request.piece);
     return MakeError(ErrorCode::kDataLoss, "cannot read {} {} of replica {}: {}",
-                     request.piece.is_parity ? "a parity of stripe" : "unit", request.piece.index, FormatId(replica.id),
-                     read ? "checksum mismatch" : read.error().message);
+                     request.piece.is_parity() ? "a parity of stripe" : "unit", request.piece.index,
+                     FormatId(replica.id), read ? "checksum mismatch" : read.error().message);
   }
   if (request.is_needed_again && !read->was_cached) AddToCache({replica.id, request.piece}, read->data);
   return std::move(read->data);

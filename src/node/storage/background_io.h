@@ -11,8 +11,13 @@ enum class BackgroundClass : uint8_t {
   kIdle,     // Replication, mirrors, ingest, export and scrub: only what rebuild leaves.
 };
 
-// Returns the pieces whose XOR is the given one; see erasure/reconstruction_plan.h.
-using PiecePlanner = std::function<std::vector<PieceId>(const StripeMap&, PieceId)>;
+struct ChainOptions {
+  BackgroundClass priority = BackgroundClass::kIdle;
+  // See erasure/reconstruction_plan.h.
+  std::vector<Term> (*plan_piece)(const StripeMap&, PieceId, SlotMask avoided_slots) = PlanPieceReconstruction;
+  SlotMask avoided_slots = 0;  // Read only if no plan can do without them, as are the suspected slots.
+  SlotMask lost_slots = 0;     // They lack the replica.
+};
 
 // Access to the node's disk and link for work that no viewer waits for. Everything passes through the same schedulers
 // as viewers' traffic. Callers bound their own concurrency.
@@ -23,11 +28,10 @@ class BackgroundIo {
   // Reads and verifies a piece from this node's file. A failure is also reported to ReplicaStore::ReportDamage.
   virtual void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) = 0;
 
-  // Computes, verifies and concatenates pieces of different stripes in one chain, from the inputs that `plan_piece`
-  // names. `replica` belongs to this group, but need not be stored here. Fails with kDataLoss if an input is corrupt or
-  // missing, and otherwise with kUnavailable.
-  virtual void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,
-                                 BackgroundClass priority, Completion<Buffer> done) = 0;
+  // Computes, verifies and concatenates pieces of different stripes in one chain. `replica` belongs to this group, but
+  // need not be stored here. Fails with kDataLoss if more inputs are corrupt or missing than parity can replace, and
+  // otherwise with kUnavailable.
+  virtual Task<Buffer> ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options) = 0;
 
   // Answers a request with `payload`, slice by slice: a burst would overflow the link's queue.
   virtual void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) = 0;

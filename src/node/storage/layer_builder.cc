@@ -62,9 +62,8 @@ Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask fa
   if (const uint32_t max_level = (*replica)->map.scheme.GetMaxMirrorLevel(); level > max_level) {
     co_return MakeError(ErrorCode::kInvalidArgument, "mirror level {} exceeds the maximum of {}", level, max_level);
   }
-  const PieceSource source = CreateChainSource(
-      context_.background_io, *replica, priority_,
-      [faulty_slots](const StripeMap& map, PieceId piece) { return PlanMirrorParity(map, piece, faulty_slots); });
+  const PieceSource source =
+      CreateChainSource(context_.background_io, *replica, {priority_, PlanMirrorParity, faulty_slots});
   Result<> built;
   for (uint32_t layer = 1; built && layer <= level; ++layer) built = co_await BuildLayer(*replica, layer, source);
   co_return built;

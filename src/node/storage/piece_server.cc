@@ -103,8 +103,8 @@ Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId 
     if (bytes) co_return bytes;
   }
   const std::vector<PieceId> pieces{piece};
-  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, context_.background_io, replica, pieces,
-                                       PlanPieceReconstruction, priority);
+  const ChainOptions options{priority};
+  co_return co_await context_.background_io.ReconstructPieces(replica, pieces, options);
 }
 
 }  // namespace stripecast

@@ -41,17 +41,46 @@ Task<Buffer> ReadFromFormerHolder(RpcClient& client, ReplicaHandle replica, std:
   co_return bytes->Slice(0, request.length());
 }
 
+// Each round reads one unit of every piece, so that it needs no more memory than the result.
+Task<Buffer> ComputeFromUnits(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica,
+                              std::vector<PieceId> pieces) {
+  const StripeMap& map = replica->map;
+  std::vector<Buffer> sums;
+  for (const PieceId piece : pieces)
+    sums.push_back(Buffer::AllocateZeroed(GetPieceLength(replica->manifest, map, piece)));
+  for (uint32_t offset = 0; offset < map.scheme.data_count(); ++offset) {
+    std::vector<PieceId> units;
+    std::vector<size_t> piece_indexes;
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      const UnitRange covered = map.GetCoveredUnits(pieces[index]);
+      if (covered.begin + offset >= covered.end) continue;
+      units.push_back(PieceId::ForUnit(covered.begin + offset));
+      piece_indexes.push_back(index);
+    }
+    const auto bytes = co_await reader->ReadPieces(replica->manifest, units);
+    if (!bytes) co_return ForwardError(bytes);
+    for (size_t i = 0; i < units.size(); ++i) {
+      AddScaledBytes(map.GetCoefficient(pieces[piece_indexes[i]].kind, units[i].index), (*bytes)[i].span(),
+                     sums[piece_indexes[i]].mutable_span());
+    }
+  }
+  for (size_t index = 0; index < pieces.size(); ++index)
+    WriteTrailer(replica->manifest, map, pieces[index], sums[index].mutable_span());
+  Buffer result = Buffer::Concatenate(sums);
+  const auto verified = VerifyPieces(replica->manifest, map, pieces, result.span());
+  if (!verified) co_return ForwardError(verified);
+  co_return result;
+}
+
 }  // namespace
 
 PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle replica, std::string address) {
   return std::bind_front(ReadFromFormerHolder, std::ref(context.rpc_client), std::move(replica), std::move(address));
 }
 
-PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority,
-                              PiecePlanner plan_piece) {
-  return [&background_io, replica = std::move(replica), priority,
-          plan_piece = std::move(plan_piece)](const std::vector<PieceId>& pieces) {
-    return CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io, replica, pieces, plan_piece, priority);
+PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, ChainOptions options) {
+  return [&background_io, replica = std::move(replica), options](const std::vector<PieceId>& pieces) {
+    return background_io.ReconstructPieces(replica, pieces, options);
   };
 }
 
@@ -69,7 +98,12 @@ PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica
                                const proto::ReplicaLocation& location, BackgroundClass priority) {
   const auto reader = std::make_shared<ReplicaReader>(context.runtime.loop, context.rpc_client, location,
                                                       priority == BackgroundClass::kRebuild);
-  return [reader, replica = std::move(replica)](const std::vector<PieceId>& pieces) {
+  // The contents of a piece depend on the scheme, and those of a mirror parity on the kind of layers, but not on the
+  // seed.
+  const bool has_parities = GetErasureScheme(location.replica()) == replica->map.scheme;
+  const bool has_mirrors = location.replica().has_compact_layers() != replica->map.tail_layer_masks.empty();
+  return [reader, has_parities, has_mirrors, replica = std::move(replica)](const std::vector<PieceId>& pieces) {
+    if (!has_parities || (pieces.front().layer > 0 && !has_mirrors)) return ComputeFromUnits(reader, replica, pieces);
     return ConcatenatePieces(reader->ReadPieces(replica->manifest, pieces));
   };
 }

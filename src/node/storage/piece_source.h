@@ -12,8 +12,7 @@ namespace stripecast {
 using PieceSource = std::function<Task<Buffer>(const std::vector<PieceId>&)>;
 
 // Computes pieces from the other slots of this group.
-PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority,
-                              PiecePlanner plan_piece = PlanPieceReconstruction);
+PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, ChainOptions options);
 
 // Asks `source` for each piece separately, and substitutes zeros for those that are lost. Those fail verification, so
 // they are never sent.
@@ -22,8 +21,8 @@ PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica);
 // Reads consecutive pieces from the disk of the node at `address`, which held the slot of `replica` before.
 PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle replica, std::string address);
 
-// Reads pieces from `location`, which has the rendition and the group size of `replica`. Its seed may differ, because
-// the contents of a piece do not depend on its slot.
+// Reads pieces from `location`, which has the rendition of `replica` in any layout. A parity that it does not have is
+// computed here from its units.
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,
                                const proto::ReplicaLocation& location, BackgroundClass priority);
 

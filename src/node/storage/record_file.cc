@@ -1,19 +1,22 @@
 #include "node/storage/record_file.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <optional>
+#include <ranges>
 
 #include "base/checksum.h"
 
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kPrefixLength = kChecksumLength + 4;
 
-std::string FormatHeaderRecord(std::string_view format) { return fmt::format("{} {}", format, kFormatVersion); }
+std::string FormatHeaderRecord(std::string_view format, uint32_t version) {
+  return fmt::format("{} {}", format, version);
+}
 
 // Removes the first record from `bytes` if it is intact.
 std::optional<std::string_view> ConsumeRecord(ByteSpan& bytes) {
@@ -30,9 +33,9 @@ std::optional<std::string_view> ConsumeRecord(ByteSpan& bytes) {
 
 }  // namespace
 
-std::string EncodeFileHeader(std::string_view format) {
+std::string EncodeFileHeader(std::string_view format, uint32_t version) {
   std::string file;
-  AppendRecord(FormatHeaderRecord(format), file);
+  AppendRecord(FormatHeaderRecord(format, version), file);
   return file;
 }
 
@@ -44,13 +47,14 @@ void AppendRecord(std::string_view record, std::string& file) {
   file.append(AsText(prefix)).append(record);
 }
 
-Result<RecordFile> ParseRecordFile(ByteSpan bytes, std::string_view format) {
+Result<RecordFile> ParseRecordFile(ByteSpan bytes, std::string_view format, uint32_t max_version) {
   RecordFile file;
   const auto header = ConsumeRecord(bytes);
   if (!header) return file;
-  if (*header != FormatHeaderRecord(format)) {
+  const auto is_header = [&](uint32_t version) { return *header == FormatHeaderRecord(format, version); };
+  if (std::ranges::none_of(std::views::iota(1U, max_version + 1), is_header)) {
     return MakeError(ErrorCode::kFailedPrecondition, R"(a stored file has the format "{}"; this release reads "{}")",
-                     *header, FormatHeaderRecord(format));
+                     *header, FormatHeaderRecord(format, max_version));
   }
   while (const auto record = ConsumeRecord(bytes)) file.records.push_back(*record);
   file.is_intact = bytes.empty();

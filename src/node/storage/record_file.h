@@ -13,7 +13,7 @@ namespace stripecast {
 // See docs/formats/replica-files.md.
 
 // Returns the start of a file of `format`.
-std::string EncodeFileHeader(std::string_view format);
+std::string EncodeFileHeader(std::string_view format, uint32_t version = 1);
 void AppendRecord(std::string_view record, std::string& file);
 
 struct RecordFile {
@@ -21,7 +21,7 @@ struct RecordFile {
   bool is_intact = false;                 // Otherwise parsing stopped at a torn or corrupt record.
 };
 
-// Fails with kFailedPrecondition for an intact header of another format or version.
-Result<RecordFile> ParseRecordFile(ByteSpan bytes, std::string_view format);
+// Fails with kFailedPrecondition for an intact header of another format or a later version.
+Result<RecordFile> ParseRecordFile(ByteSpan bytes, std::string_view format, uint32_t max_version = 1);
 
 }  // namespace stripecast

@@ -125,7 +125,7 @@ Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, bool is_overdue, [[m
 // Fails with the error of the chain.
 Task<Buffer> Repairer::FetchPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
   const std::vector<PieceId> pieces{piece};
-  const PieceSource chain = CreateChainSource(context_.background_io, replica, priority);
+  const PieceSource chain = CreateChainSource(context_.background_io, replica, {priority});
   auto reconstructed = co_await chain(pieces);
   if (reconstructed) co_return reconstructed;
 
@@ -135,9 +135,6 @@ Task<Buffer> Repairer::FetchPiece(ReplicaHandle replica, PieceId piece, Backgrou
   if (inherited) co_return inherited;
   const auto alternates = co_await context_.store.LocateAlternates(replica->id);
   for (const proto::ReplicaLocation& location : *alternates) {
-    if (piece.layer > 0 && location.replica().has_compact_layers() == replica->map.tail_layer_masks.empty()) {
-      continue;  // Its mirror parities cover other units.
-    }
     const PieceSource alternate = CreateRemoteSource(context_.node, replica, location, priority);
     auto bytes = co_await alternate(pieces);
     if (bytes) co_return bytes;

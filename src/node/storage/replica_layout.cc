@@ -11,13 +11,15 @@ namespace stripecast {
 namespace {
 
 constexpr std::string_view kFormat = "stripecast-replica";
+// A release that knows only version 1 refuses such a file, instead of computing wrong offsets from it.
+constexpr uint32_t kDualParityVersion = 2;
 // A length, a checksum, a start time and a share of the piece offsets.
 constexpr size_t kMemoryBytesPerUnit = 24;
 
 }  // namespace
 
 uint64_t ReplicaLayout::GetPieceOffset(PieceId piece) const {
-  const StripeIndex stripe = piece.is_parity ? piece.index : map.GetStripe(piece.index);
+  const StripeIndex stripe = GetPieceStripe(map, piece);
   return piece_offsets[piece.layer][piece.layer == 0 ? stripe : stripe / map.scheme.group_size()];
 }
 
@@ -27,7 +29,7 @@ size_t ReplicaLayout::EstimateMemoryUsage() const {
 }
 
 Result<ManifestFile> ManifestFile::Parse(const Buffer& bytes) {
-  const auto file = ParseRecordFile(bytes.span(), kFormat);
+  const auto file = ParseRecordFile(bytes.span(), kFormat, kDualParityVersion);
   if (!file) return ForwardError(file);
   ManifestFile result;
   if (!file->is_intact || file->records.size() != 2 || !ParseMessage(AsBytes(file->records[0]), result.replica)) {
@@ -39,7 +41,7 @@ Result<ManifestFile> ManifestFile::Parse(const Buffer& bytes) {
 }
 
 Buffer ManifestFile::Serialize() const {
-  std::string file = EncodeFileHeader(kFormat);
+  std::string file = EncodeFileHeader(kFormat, GetErasureScheme(replica).HasQParity() ? kDualParityVersion : 1);
   AppendRecord(replica.SerializeAsString(), file);
   AppendRecord(AsText(manifest.span()), file);
   return Buffer::CopyFrom(AsBytes(file));
@@ -60,7 +62,7 @@ Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
   std::vector<std::vector<uint64_t>> piece_offsets(layer_count);
   std::vector<uint64_t> file_lengths(layer_count);
   for (PieceId piece : map.ListPieces(key.slot, 0)) {
-    for (; piece.layer < (piece.is_parity ? layer_count : 1); ++piece.layer) {
+    for (; piece.layer < (piece.kind == PieceKind::kXorParity ? layer_count : 1); ++piece.layer) {
       piece_offsets[piece.layer].push_back(file_lengths[piece.layer]);
       file_lengths[piece.layer] += GetPieceLength(*parsed_manifest, map, piece);
     }

@@ -48,11 +48,11 @@ TEST(ManifestFileTest, DetectsEveryFlippedByteAndEveryTruncation) {
 
 TEST(ManifestFileTest, RefusesALaterVersion) {
   std::string bytes;
-  AppendRecord("stripecast-replica 2", bytes);
+  AppendRecord("stripecast-replica 3", bytes);
   const auto file = ManifestFile::Parse(Buffer::CopyFrom(AsBytes(bytes)));
   ASSERT_FALSE(file);
   EXPECT_EQ(file.error().code, ErrorCode::kFailedPrecondition);
-  EXPECT_THAT(file.error().message, testing::HasSubstr("stripecast-replica 2"));
+  EXPECT_THAT(file.error().message, testing::HasSubstr("stripecast-replica 3"));
 }
 
 TEST(ManifestFileTest, RefusesTheKeyOfAnotherReplicaOrGroup) {

@@ -1,6 +1,7 @@
 #include "node/storage/replica_restorer.h"
 
 #include "base/task_completion.h"
+#include "protocol/group_config.h"
 #include "protocol/slot_target.h"
 #include "rpc/rpc_tasks.h"
 
@@ -19,7 +20,7 @@ Task<> ReplicaRestorer::RestoreReplica(ReplicaKey key) {
   const auto probe = ProbePeers(key);
   const auto file = co_await context_.store.FetchManifest(key);
   const auto peer_status = co_await probe;
-  if (!file) co_return peer_status ? ForwardError(file) : peer_status;
+  if (!file) co_return peer_status ? ForwardError(file) : ForwardError(peer_status);
   const auto replica = co_await context_.store.ComputeLayout(key, *file);
   if (!replica) co_return ForwardError(replica);
 
@@ -33,13 +34,15 @@ Task<> ReplicaRestorer::RestoreReplica(ReplicaKey key) {
   co_return stored;
 }
 
-Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer_status) {
+Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<ChainOptions> peer_status) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, 0))) co_return {};
-  Result<> chain_status = peer_status;
+  Result<> chain_status;
+  if (!peer_status) chain_status = ForwardError(peer_status);
   PieceSource damaged_source;                           // The first that has the replica, but not each of its pieces.
   if (peer_status || replica->layer_lengths[0] == 0) {  // A layer without pieces needs no peer.
     on_recoverable_(replica->id);
-    const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+    const PieceSource chain =
+        CreateChainSource(context_.background_io, replica, peer_status.value_or(ChainOptions{kPriority}));
     chain_status = co_await builder_.BuildLayer(replica, 0, chain);
     if (chain_status || IsWriteError(chain_status.error())) co_return chain_status;
     if (chain_status.error().code == ErrorCode::kDataLoss) damaged_source = chain;
@@ -102,7 +105,7 @@ Task<Buffer> ReplicaRestorer::RetryChain(ReplicaHandle replica, ChainRetry& retr
       !replica->map.scheme.CanTolerate(context_.membership.GetSuspectedSlots() | GetSlotBit(replica->key.slot))) {
     co_return MakeError(ErrorCode::kUnavailable, "the chain of replica {} is not available", FormatId(replica->id));
   }
-  const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+  const PieceSource chain = CreateChainSource(context_.background_io, replica, {kPriority});
   ++retry.running_count;
   auto reconstructed = co_await chain(pieces);
   --retry.running_count;
@@ -110,16 +113,19 @@ Task<Buffer> ReplicaRestorer::RetryChain(ReplicaHandle replica, ChainRetry& retr
   co_return reconstructed;
 }
 
-Task<> ReplicaRestorer::ProbePeers(ReplicaKey key) {
+Task<ChainOptions> ReplicaRestorer::ProbePeers(ReplicaKey key) {
   proto::ProbeReplicaRequest request;
   request.set_replica_id(std::to_underlying(key.id));
   const proto::GroupConfig& group = context_.membership.GetGroupConfig();
-  Result<> status;
+  const ErasureScheme scheme = GetErasureScheme(group);
+  ChainOptions options{kPriority};
+  std::string last_failure;
   std::map<SlotIndex, Task<proto::ReplicaPresence>> probes;
   for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
     if (slot == key.slot) continue;
     if (HasSlot(context_.membership.GetSuspectedSlots(), slot)) {
-      status = MakeError(ErrorCode::kUnavailable, "slot {} is not responding", slot);
+      options.avoided_slots |= GetSlotBit(slot);
+      last_failure = fmt::format("slot {} is not responding", slot);
       continue;
     }
     *request.mutable_target() = GetSlotTarget(group, slot);
@@ -129,12 +135,17 @@ Task<> ReplicaRestorer::ProbePeers(ReplicaKey key) {
   for (const auto& [slot, probe] : probes) {
     const auto presence = co_await probe;
     if (!presence) {
-      status = MakeError(ErrorCode::kUnavailable, "slot {}: {}", slot, presence.error().message);
+      options.avoided_slots |= GetSlotBit(slot);
+      last_failure = fmt::format("slot {}: {}", slot, presence.error().message);
     } else if (!presence->is_stored()) {
-      co_return MakeError(ErrorCode::kDataLoss, "slots {} and {} of group {} both lack it", key.slot, slot, key.group);
+      options.lost_slots |= GetSlotBit(slot);
+      if (scheme.CanTolerate(options.lost_slots | GetSlotBit(key.slot))) continue;
+      co_return MakeError(ErrorCode::kDataLoss, "{} slots of group {} lack it, including slots {} and {}",
+                          scheme.parity_count() + 1, key.group, key.slot, slot);
     }
   }
-  co_return status;
+  if (scheme.CanTolerate(options.lost_slots | options.avoided_slots | GetSlotBit(key.slot))) co_return options;
+  co_return MakeError(ErrorCode::kUnavailable, "{}", last_failure);
 }
 
 }  // namespace stripecast

@@ -16,8 +16,8 @@ class ReplicaRestorer {
                   Callback<ReplicaId> on_recoverable)
       : context_(context), builder_(builder), scrubber_(scrubber), on_recoverable_(std::move(on_recoverable)) {}
 
-  // Fails with kDataLoss if a second slot lacks the replica and no other source has it. For a failed write, see
-  // ClassifyWriteResult.
+  // Fails with kDataLoss if more slots lack the replica than parity covers, and no other source has it. For a failed
+  // write, see ClassifyWriteResult.
   Task<> RestoreReplica(ReplicaKey key);
 
  private:
@@ -28,9 +28,10 @@ class ReplicaRestorer {
     int running_count = 0;
   };
 
-  // Fails with kDataLoss if another slot lacks the replica, and with kUnavailable if one does not answer.
-  Task<> ProbePeers(ReplicaKey key);
-  Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
+  // Returns the options of a chain that does without the other slots that lack the replica or do not answer. Fails with
+  // kDataLoss if too many lack it, and otherwise with kUnavailable if too many are of either kind.
+  Task<ChainOptions> ProbePeers(ReplicaKey key);
+  Task<> BuildFromBestSource(ReplicaHandle replica, Result<ChainOptions> peer_status);
   Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaHandle replica, ChainRetry& retry,
                                const std::vector<PieceId>& pieces);
   // Fails with kUnavailable at once if no attempt is due.

@@ -196,8 +196,7 @@ Task<std::vector<proto::ReplicaLocation>> ReplicaStore::LocateAlternates(Replica
   replicas_without_alternates_.erase(id);
   if (reply->are_exhausted()) replicas_without_alternates_.insert(id);
   for (const proto::ReplicaLocation& location : reply->replicas()) {
-    if (IsValidLocation(location) && ReplicaId{location.replica().replica_id()} != id &&
-        location.replica().group_size() == request.marker().replica().group_size()) {
+    if (IsValidLocation(location) && ReplicaId{location.replica().replica_id()} != id) {
       alternates.push_back(location);
     }
   }

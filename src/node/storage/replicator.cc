@@ -31,9 +31,9 @@ Task<> Replicator::BuildMirror(ReplicaId id, uint32_t level, SlotMask faulty_slo
 }
 
 Task<> Replicator::CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request) {
-  if (!IsValidLocation(request.source()) || request.source().replica().group_size() != request.replica().group_size()) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "cannot copy from a group of {} slots to a group of {}",
-                        request.source().group().slots_size(), request.replica().group_size());
+  if (!IsValidLocation(request.source())) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "cannot copy a replica of {} slots from a group of {} slots",
+                        request.source().replica().group_size(), request.source().group().slots_size());
   }
   const auto lock = co_await context_.store.LockReplica(key.id);
   if (context_.store.HasReplica(key.id)) co_return context_.store.CheckKey(key);

@@ -175,7 +175,7 @@ TEST_F(LostUnitTest, AStreamWaitsForADeadNodeThatStillHoldsItsSlot) {
   for (const PieceId corrupt_piece : {PieceId::ForUnit(kLostUnit), PieceId::ForParity(map_.GetStripe(kLostUnit))}) {
     CorruptPiece(corrupt_piece);
     SimulatedServer& dead_node =
-        corrupt_piece.is_parity ? GetUnitHolder() : GetHolder(PieceId::ForParity(map_.GetStripe(kLostUnit)));
+        corrupt_piece.is_parity() ? GetUnitHolder() : GetHolder(PieceId::ForParity(map_.GetStripe(kLostUnit)));
     dead_node.Kill();
     viewer_.reset();
     record_ = {};
