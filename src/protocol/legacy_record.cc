@@ -12,6 +12,16 @@ void UpgradeStreamRecord(proto::StreamRecord& record) {
   legacy.ParseFromString(ticket.SerializeAsString());
   ticket.DiscardUnknownFields();
   if (legacy.has_replaced_link()) ticket.set_first_link_id(ticket.first_link_id());
+  for (const proto::LegacyTicket::Rendition& rendition : legacy.lower_renditions()) {
+    if (rendition.group() != ticket.group()) {
+      ticket.set_had_secondary_groups(true);
+      continue;
+    }
+    proto::CoveredRendition& covered = *ticket.add_lower_renditions();
+    covered.set_rendition(rendition.rendition());
+    covered.set_replica_id(rendition.replica_id());
+    covered.set_seed(rendition.seed());
+  }
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(legacy.start_epoch());
   viewer.set_max_streams(legacy.max_streams());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "auth/ticket_renditions.h"
 #include "base/checksum.h"
 
 namespace stripecast {
@@ -71,7 +70,7 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
 }
 
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
-  return CoversGroup(record.ticket(), group) && record.ticket().resume_epoch() > record.released_epoch() &&
+  return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
          !record.is_revoked();
 }
 

@@ -64,7 +64,7 @@ uint32_t HashAccount(std::string_view account);
 WallTime GetUpdateTime(const proto::StreamRecord& record);
 void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 
-// Returns true if the stream's latest ticket covers `group` and has not been closed, released or revoked.
+// Returns true if the stream's latest ticket names `group` and has not been closed, released or revoked.
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group);
 
 // Combines two copies of one stream's record; `target` may be empty. The result does not depend on the order or the

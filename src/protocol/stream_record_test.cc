@@ -100,6 +100,26 @@ TEST(StreamRecordTest, TheUpgradeMovesEveryFieldOfALegacyTicket) {
   }
 }
 
+TEST(StreamRecordTest, AnUpgradedRecordKeepsItsPositionAndOnlyTheRenditionsOfItsGroup) {
+  proto::LegacyTicket legacy;
+  ASSERT_TRUE(
+      google::protobuf::TextFormat::ParseFromString("lower_renditions { rendition: 1 group: 0 replica_id: 5 } "
+                                                    "lower_renditions { rendition: 2 group: 3 replica_id: 6 seed: 7 }",
+                                                    &legacy));
+  proto::StreamRecord record = MakeRecord(9, 1, 2, 30);
+  record.mutable_ticket()->set_group(3);
+  ASSERT_TRUE(record.mutable_ticket()->MergeFromString(legacy.SerializeAsString()));
+  UpgradeStreamRecord(record);
+  EXPECT_EQ(record.position_us(), 30);
+  ASSERT_EQ(record.ticket().lower_renditions_size(), 1);
+  EXPECT_EQ(record.ticket().lower_renditions(0).rendition(), 2);
+  EXPECT_EQ(record.ticket().lower_renditions(0).replica_id(), 6);
+  EXPECT_EQ(record.ticket().lower_renditions(0).seed(), 7);
+  EXPECT_TRUE(record.ticket().had_secondary_groups());
+  EXPECT_TRUE(HasReservation(record, 3));
+  EXPECT_FALSE(HasReservation(record, 0));
+}
+
 TEST(StreamRecordTest, DistinguishesAnotherViewerFromARenewedTicket) {
   proto::StreamRecord record = MakeRecord(7, 0, 0, 0);
   record.set_viewer_epoch(5);

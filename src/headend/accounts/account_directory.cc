@@ -98,8 +98,7 @@ Task<> AccountDirectory::RevokeStream(proto::StreamRecord record, uint64_t limit
   Operation operation;
   operation.set_stream_id(record.ticket().stream_id());
   operation.mutable_revoke()->set_limit_ballot(limit_ballot);
-  auto revoked = co_await router_.SendOperation(record.ticket().group(), operation);
-  if (revoked) revoked = co_await router_.SynchronizeGroups(*revoked);
+  const auto revoked = co_await router_.SendOperation(record.ticket().group(), operation);
   co_return revoked ? Result<>() : ForwardError(revoked);
 }
 

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "auth/ticket_renditions.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/replica_reader.h"
 
@@ -87,7 +86,7 @@ GroupResources GroupAdmission::GetResources() const {
 }
 
 void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done) {
-  proto::Ticket ticket = SelectGroup(record.ticket(), group_);
+  proto::Ticket& ticket = *record.mutable_ticket();
   const ReplicaId replica_id{ticket.replica_id()};
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);
   const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, replica_id);
@@ -97,7 +96,6 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     return done(MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(replica_id)));
   }
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
-  if (record.ticket().group() == group_) record.mutable_ticket()->set_mirror_level(ticket.mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
   // A copy gets only idle capacity, so the group keeps some for as long as viewers ask for a title that is being
@@ -122,7 +120,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
-  const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.scheme);
+  const Reservation reservation = MakeReservation(record, *rendition, resources.scheme);
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
@@ -140,7 +138,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         MakeRefusalError(refusal, fmt::format("no capacity for another stream of \"{}\"; retry later", title->name())));
   }
 
-  if (ticket.stream_id() == 0) record.mutable_ticket()->set_stream_id(std::to_underlying(GenerateStreamId()));
+  if (ticket.stream_id() == 0) ticket.set_stream_id(std::to_underlying(GenerateStreamId()));
   const StreamId id = GetStreamId(record);
   table_.PutReservation(id, reservation);
   StoreRecord(std::move(record), [this, id, previous, epoch = reservation.resume_epoch,
@@ -233,14 +231,6 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
   table_.PutReservation(GetStreamId(record), reservation);
   record.mutable_ticket()->set_resume_epoch(reservation.resume_epoch);
   record.mutable_ticket()->set_mirror_level(reservation.profile.mirror_level);
-  StoreRecord(std::move(record), std::move(done));
-}
-
-void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion done) {
-  Reservation reservation = *FindReservation(GetStreamId(record));
-  reservation.resume_epoch = std::max(reservation.resume_epoch, record.ticket().resume_epoch());
-  reservation.pauses_without_connection = PausesWithoutConnection(record);
-  table_.PutReservation(GetStreamId(record), reservation);
   StoreRecord(std::move(record), std::move(done));
 }
 

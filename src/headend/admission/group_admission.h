@@ -30,8 +30,6 @@ class GroupAdmission {
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const { return table_.FindReservation(id); }
   // Passes the stream's reservation, which must exist, to a ticket with a new epoch. It needs no capacity.
   void ReissueTicket(proto::StreamRecord record, RecordCompletion done);
-  // Passes the stream's reservation, which must exist, to the ticket of `record`, which another group has issued.
-  void AdoptTicket(proto::StreamRecord record, RecordCompletion done);
   // Queues a resume of the stream, whose reservation must exist, and returns how long its viewer waits to connect.
   Duration ScheduleResume(StreamId id);
   // Restarts the expiry of the stream's reservation, which must exist.

@@ -2,50 +2,38 @@
 
 #include <map>
 #include <numeric>
-#include <set>
 #include <span>
+#include <tuple>
 
 #include "auth/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
 
-// A rendition that has a serving replica.
-struct ServedRendition {
-  double bits_per_second = 0;
-  std::multimap<double, const proto::ReplicaInfo*> replicas_by_load;
-};
-
 // `target` is a Ticket or a CoveredRendition.
 void SetReplica(const proto::ReplicaInfo& replica, auto& target) {
   target.set_rendition(replica.rendition());
-  target.set_group(replica.group());
   target.set_replica_id(replica.replica_id());
   target.set_seed(replica.seed());
 }
 
-// `renditions` starts with that of `ticket`.
-void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::StreamViewer::Audio audio,
-                          proto::Ticket& ticket) {
-  std::map<GroupIndex, double> rates{{ticket.group(), renditions.front().bits_per_second}};
-  std::set<GroupIndex> audio_groups;  // Those whose rate includes a second rendition.
-  for (const ServedRendition& rendition : renditions.subspan(1)) {
-    const proto::ReplicaInfo& replica =
-        *std::ranges::max_element(rendition.replicas_by_load, {}, [&](const auto& entry) {
-           return rates.contains(entry.second->group());
-         })->second;
-    SetReplica(replica, *ticket.add_lower_renditions());
-    const auto [rate, is_new_group] = rates.try_emplace(replica.group(), rendition.bits_per_second);
-    const bool may_supply_audio = audio == proto::StreamViewer::ANY_RENDITION ||
-                                  (audio == proto::StreamViewer::LOWEST_RENDITION && &rendition == &renditions.back());
-    if (!is_new_group && may_supply_audio && audio_groups.insert(replica.group()).second) {
-      rate->second += rendition.bits_per_second;
-    }
-  }
-  ticket.set_reserved_bits_per_second(static_cast<float>(rates[ticket.group()]));
-  for (proto::CoveredRendition& covered : *ticket.mutable_lower_renditions()) {
-    covered.set_reserved_bits_per_second(static_cast<float>(rates[covered.group()]));
-  }
+// `replicas` are those of one group, from the highest bitrate down. The ticket reserves the first.
+void CoverReplicas(const proto::TitleInfo& version, std::span<const proto::ReplicaInfo* const> replicas,
+                   proto::StreamViewer::Audio audio, proto::Ticket& ticket) {
+  ticket.set_group(replicas.front()->group());
+  SetReplica(*replicas.front(), ticket);
+  ticket.clear_lower_renditions();
+  ticket.clear_had_secondary_groups();
+  ticket.clear_reserved_bits_per_second();
+  for (const proto::ReplicaInfo* replica : replicas.subspan(1)) SetReplica(*replica, *ticket.add_lower_renditions());
+  if (replicas.size() == 1) return;
+  const auto get_bitrate = [&](const proto::ReplicaInfo* replica) {
+    return GetMeanBitrate(version.renditions(static_cast<int>(replica->rendition())));
+  };
+  double bits_per_second = get_bitrate(replicas.front());
+  if (audio == proto::StreamViewer::LOWEST_RENDITION) bits_per_second += get_bitrate(replicas.back());
+  if (audio == proto::StreamViewer::ANY_RENDITION) bits_per_second += get_bitrate(replicas[1]);
+  ticket.set_reserved_bits_per_second(static_cast<float>(bits_per_second));
 }
 
 }  // namespace
@@ -77,25 +65,27 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
   const proto::TitleInfo& version = *FindCurrentVersion(title);
   std::vector<uint32_t> indexes = IsAdaptive(ticket) ? RankRenditions(version) : std::vector{ticket.rendition()};
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
-  std::vector<ServedRendition> renditions;
+  std::map<GroupIndex, std::vector<const proto::ReplicaInfo*>> replicas_by_group;
   for (const uint32_t index : indexes) {
-    ServedRendition rendition{GetMeanBitrate(version.renditions(static_cast<int>(index)))};
     for (const proto::ReplicaRecord* replica : ListServingReplicas(title, index)) {
-      rendition.replicas_by_load.emplace(get_load(replica->info().group()), &replica->info());
+      auto& replicas = replicas_by_group[replica->info().group()];
+      if (replicas.empty() || replicas.back()->rendition() != index) replicas.push_back(&replica->info());
     }
-    if (!rendition.replicas_by_load.empty()) renditions.push_back(std::move(rendition));
   }
 
-  std::vector<proto::Ticket> candidates;
-  for (std::span remaining(renditions); !remaining.empty(); remaining = remaining.subspan(1)) {
-    for (const auto& [load, replica] : remaining.front().replicas_by_load) {
-      proto::Ticket& candidate = candidates.emplace_back(ticket);
-      SetReplica(*replica, candidate);
-      candidate.clear_lower_renditions();
-      candidate.clear_reserved_bits_per_second();
-      if (remaining.size() > 1) CoverLowerRenditions(remaining, record.viewer().audio(), candidate);
+  // The key is the rank of the highest rendition, the number of missing ones, and the load.
+  std::multimap<std::tuple<ptrdiff_t, size_t, double>, proto::Ticket> ordered_candidates;
+  for (const auto& [group, replicas] : replicas_by_group) {
+    const double load = get_load(group);
+    for (std::span remaining(replicas); !remaining.empty(); remaining = remaining.subspan(1)) {
+      const ptrdiff_t rank = std::ranges::find(indexes, remaining.front()->rendition()) - indexes.begin();
+      const auto candidate =
+          ordered_candidates.emplace(std::tuple(rank, indexes.size() - remaining.size(), load), ticket);
+      CoverReplicas(version, remaining, record.viewer().audio(), candidate->second);
     }
   }
+  std::vector<proto::Ticket> candidates;
+  for (auto& [key, candidate] : ordered_candidates) candidates.push_back(std::move(candidate));
   return candidates;
 }
 

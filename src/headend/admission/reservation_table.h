@@ -29,7 +29,7 @@ struct Reservation {
   ReplicaShape replica;
   StreamProfile profile;
   WallTime phase;                           // See CohortKey.
-  std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
+  std::vector<ReplicaId> covered_replicas;  // The other replicas that the ticket covers.
   // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
   bool pauses_without_connection = false;
 };

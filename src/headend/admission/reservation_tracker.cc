@@ -5,7 +5,6 @@
 #include <bit>
 #include <limits>
 
-#include "auth/ticket_renditions.h"
 #include "headend/admission/replica_choice.h"
 #include "protocol/group_config.h"
 #include "protocol/viewer_state.h"
@@ -29,14 +28,12 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
   return &version->renditions(static_cast<int>(ticket.rendition()));
 }
 
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition, ErasureScheme scheme) {
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition,
+                            ErasureScheme scheme) {
+  const proto::Ticket& ticket = record.ticket();
   std::vector<ReplicaId> covered_replicas;
-  for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
-    if (covered.group() == ticket.group() && covered.replica_id() != ticket.replica_id()) {
-      covered_replicas.push_back(ReplicaId{covered.replica_id()});
-    }
-  }
+  for (const proto::CoveredRendition& covered : ticket.lower_renditions())
+    covered_replicas.push_back(ReplicaId{covered.replica_id()});
   return {.resume_epoch = ticket.resume_epoch(),
           .replica = {.id = ReplicaId{ticket.replica_id()},
                       .map = {scheme, ticket.seed(), rendition.unit_count()},
@@ -52,17 +49,6 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
           .pauses_without_connection = PausesWithoutConnection(record)};
-}
-
-bool CoversTicket(const Reservation& reservation, const proto::Ticket& ticket) {
-  const auto is_covered = [&](const proto::CoveredRendition& covered) {
-    return covered.group() != ticket.group() || covered.replica_id() == ticket.replica_id() ||
-           std::ranges::count(reservation.covered_replicas, ReplicaId{covered.replica_id()}) > 0;
-  };
-  // The ticket's rate is rounded to a float.
-  return reservation.replica.id == ReplicaId{ticket.replica_id()} &&
-         static_cast<float>(reservation.profile.bits_per_second) >= ticket.reserved_bits_per_second() &&
-         std::ranges::all_of(ticket.lower_renditions(), is_covered);
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
@@ -111,15 +97,14 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
   quorum_.ReadRecord(id, [this, id, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
     if (!record) return done(ForwardError(record));
     if (record->has_ticket() && table_.FindReservation(id) == nullptr) {
-      const proto::Ticket ticket = SelectGroup(record->ticket(), group_);
       // A stream whose title this head-end has not yet read plays on and is adopted by a later round.
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
-      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
+      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, record->ticket())) {
         // The writer's clock may have been ahead.
         proto::StreamRecord current_record = *record;
         SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
-        table_.PutReservation(id, MakeReservation(current_record, ticket, *rendition, scheme_));
+        table_.PutReservation(id, MakeReservation(current_record, *rendition, scheme_));
         table_.RecordConnection(id, record->is_paused());
       }
     }
@@ -207,25 +192,9 @@ void ReservationTracker::FinishPollRound() {
 Task<> ReservationTracker::ReadPauseState(StreamId id) {
   auto record = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
   if (!record) co_return {};
-  const uint64_t epoch = record->ticket().resume_epoch();
-  const GroupIndex holder = record->ticket().group();
   // A player without reports may have paused at any time since its gateway last saw a request.
-  const auto may_be_paused = [](const proto::StreamRecord& stream) {
-    return stream.is_paused() || stream.download_state() != proto::DOWNLOAD_STATE_NONE;
-  };
-  bool is_paused = may_be_paused(*record) && HasReservation(*record, group_);
-  // A player reports only to the group that keeps its position.
-  if (holder != group_ && HasReservation(*record, group_) && !context_.cluster.IsGroupRemoved(holder)) {
-    const GroupView* view = context_.cluster.FindGroup(holder);
-    if (view == nullptr) co_return {};
-    proto::FindStreams request;
-    request.add_stream_ids(std::to_underlying(id));
-    auto read = co_await SearchGroup(context_, view->config, request);
-    if (!read) co_return {};
-    const proto::StreamRecord& primary = read->records[id];
-    is_paused = may_be_paused(primary) && HasReservation(primary, holder) && primary.ticket().resume_epoch() == epoch;
-  }
-  if (is_paused) {
+  const bool may_be_paused = record->is_paused() || record->download_state() != proto::DOWNLOAD_STATE_NONE;
+  if (may_be_paused && HasReservation(*record, group_)) {
     table_.RecordConnection(id, /*is_paused=*/true);
   } else {
     table_.EndPause(id);

@@ -16,12 +16,9 @@ inline bool PausesWithoutConnection(const proto::StreamRecord& record) {
   return record.ticket().link_id() != 0 || record.viewer().has_several_holders();
 }
 
-// Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition, ErasureScheme scheme);
-
-// Returns whether `reservation` has the rate and the replicas that `ticket`, a result of SelectGroup, needs.
-bool CoversTicket(const Reservation& reservation, const proto::Ticket& ticket);
+// `rendition` is that of the record's ticket.
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition,
+                            ErasureScheme scheme);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.

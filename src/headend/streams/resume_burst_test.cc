@@ -69,6 +69,10 @@ TEST_F(ResumeBurstTest, ABurstCostsNoStartItsHighestRendition) {
   (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
   catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
   catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
+  // The busy group has both renditions, and the idle one only the lower.
+  proto::ReplicaInfo& lower_replica = *(*catalog.title.add_replicas() = catalog.title.replicas(1)).mutable_info();
+  lower_replica.set_group(0);
+  lower_replica.set_replica_id(3);
   size_t resume_count = 0;
   for (const Admission& admission : admissions_) {
     api.ResumeStream(admission.stream_id, [&](const AdmissionResult& /*result*/) { ++resume_count; });

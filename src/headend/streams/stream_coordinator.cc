@@ -29,11 +29,6 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   }
 }
 
-// The head-end that chose the replicas may have an older catalog than the owner, which deletes those without pins.
-std::unexpected<Error> MakeWithdrawnReplicaError(GroupIndex group) {
-  return MakeError(ErrorCode::kReplicaWithdrawn, "a replica in group {} takes no new streams", group);
-}
-
 void IgnoreResult(const Result<proto::StreamRecord>& /*result*/) {}
 
 }  // namespace
@@ -69,10 +64,11 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 Task<proto::StreamRecord> StreamCoordinator::AcceptReservation(Operation::Reserve reserve) {
   proto::StreamRecord& record = *reserve.mutable_record();
   proto::Ticket& ticket = *record.mutable_ticket();
-  // The sender's catalog may also be the later one.
-  if (!AreReplicasServing(context_.catalog, ticket, group_))
-    co_await CallAsync(&CatalogView::Refresh, context_.catalog);
-  if (!AreReplicasServing(context_.catalog, ticket, group_)) co_return MakeWithdrawnReplicaError(group_);
+  // The sender's catalog may be later than this one, or so much older that it has chosen replicas which are about to be
+  // deleted for lack of pins.
+  if (!AreReplicasServing(context_.catalog, ticket)) co_await CallAsync(&CatalogView::Refresh, context_.catalog);
+  if (!AreReplicasServing(context_.catalog, ticket))
+    co_return MakeError(ErrorCode::kReplicaWithdrawn, "a replica in group {} takes no new streams", group_);
   if (ticket.issue_unix_ms() == 0 && !ticket.account().empty())
     ticket.set_issue_unix_ms(revocations_.GetAdmissionIssueTime(ticket.account()));
   if (revocations_.set().CoversTicket(ticket)) co_return MakeRevokedUrlError();
@@ -229,21 +225,13 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
       co_return result;
     case kReissue:
       co_return co_await CallAsync<proto::StreamRecord>(&GroupAdmission::ReissueTicket, admission_, std::move(record));
-    case kAdopt:
-      co_return co_await CallAsync<proto::StreamRecord>(&GroupAdmission::AdoptTicket, admission_, std::move(record));
-    case kReserveHere:
-      if (!AreReplicasServing(context_.catalog, record.ticket(), group_)) co_return MakeWithdrawnReplicaError(group_);
-      co_return co_await CallAsync<proto::StreamRecord>(&GroupAdmission::ReserveStream, admission_, std::move(record),
-                                                        /*is_last_replica=*/true);
     case kAdmit:
       co_return co_await ReserveReplica(std::move(record), /*may_downgrade=*/true);
     case kReadmit:
-      // The new ticket may use other secondary groups, and a revocation would then miss these.
-      ReleaseGroups(record.ticket(), /*successor=*/nullptr);
       co_return co_await ReserveVersion(std::move(record), may_change_renditions);
     case kReplace:
       result = co_await ReserveVersion(record, may_change_renditions);
-      if (result) ReleaseGroups(record.ticket(), &result->ticket());
+      if (result && result->ticket().group() != group_) admission_.ReleaseStream(id, record.ticket().resume_epoch());
       co_return result;
     case kRejectIfRevoked:
       if (!revocations_.set().CoversTicket(record.ticket())) co_return record;
@@ -276,18 +264,6 @@ Task<proto::StreamRecord> StreamCoordinator::ReserveReplica(proto::StreamRecord 
   auto reserved = co_await router_.ReserveStream(std::move(record), may_downgrade, guard);
   if (!reserved || reserved->ticket().group() == group_) co_return reserved;
   co_return co_await WriteRecord(*reserved);
-}
-
-void StreamCoordinator::ReleaseGroups(const proto::Ticket& ticket, const proto::Ticket* successor) {
-  proto::StreamRecord release;
-  release.mutable_ticket()->set_stream_id(ticket.stream_id());
-  release.set_released_epoch(ticket.resume_epoch());
-  for (const GroupIndex group : ListSecondaryGroups(ticket)) {
-    if (successor != nullptr && CoversGroup(*successor, group)) continue;
-    tasks_.AddTask(ReportCompletion(router_.SendOperation(group, MakeSynchronization(release)), IgnoreResult));
-  }
-  if (successor != nullptr && !CoversGroup(*successor, group_))
-    admission_.ReleaseStream(StreamId{ticket.stream_id()}, ticket.resume_epoch());
 }
 
 // Another group cannot tell that this owner was deposed, and has read the position before a later viewer changed it.

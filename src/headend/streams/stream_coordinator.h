@@ -38,8 +38,6 @@ class StreamCoordinator {
   // Reserves any replica of the stream's title version; see Transition::may_change_renditions.
   Task<proto::StreamRecord> ReserveVersion(proto::StreamRecord record, bool may_change_renditions);
   Task<proto::StreamRecord> ReserveReplica(proto::StreamRecord record, bool may_downgrade);
-  // Ends the reservations of `ticket` in its groups that `successor` does not cover, without waiting.
-  void ReleaseGroups(const proto::Ticket& ticket, const proto::Ticket* successor);
   // Succeeds once every later owner of this group will issue higher resume epochs than that of `ticket`.
   Task<> GuardEpoch(const proto::Ticket& ticket);
   Task<proto::StreamRecord> WriteRecord(const proto::StreamRecord& record);

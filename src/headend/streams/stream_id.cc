@@ -1,6 +1,5 @@
 #include "headend/streams/stream_id.h"
 
-#include "auth/ticket_renditions.h"
 #include "base/sha256.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/stream_record.h"
@@ -55,7 +54,7 @@ bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& recor
   // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation. A secondary
   // group's copy is released too, and has generation 0 because a player's reports went only to ticket.group. A record
   // that a removal handed over without a report since its last resume looks the same, so neither can be trusted.
-  const bool may_be_secondary_copy = record.generation() == 0 && !ListSecondaryGroups(record.ticket()).empty();
+  const bool may_be_secondary_copy = record.generation() == 0 && record.ticket().had_secondary_groups();
   return may_be_secondary_copy || HasReservation(record, record.ticket().group());
 }
 

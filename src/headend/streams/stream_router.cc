@@ -6,7 +6,6 @@
 #include "auth/ticket_renditions.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/streams/stream_id.h"
-#include "io/loop_tasks.h"
 #include "protocol/catalog.pb.h"
 
 namespace stripecast {
@@ -24,13 +23,6 @@ constexpr Duration kMinOutageDuration = 3s;
 // After a loss of etcd, each group that is up has registered again by then.
 constexpr Duration kMaxRestoreDuration = 10s;
 constexpr Duration kOutageSampleInterval = 500ms;
-constexpr Duration kSynchronizationTimeout = 6s;
-constexpr Duration kSynchronizationRetryDelay = 100ms;
-// The owner that chooses the replicas reads a change of the catalog within these attempts.
-constexpr int kMaxReplicaChangeCount = 4;
-constexpr Duration kReplicaChangeInterval = 250ms;
-// A ticket whose resume epoch is later than its reservation by more than this continues an earlier viewer's.
-constexpr Duration kMaxReservationDuration = 5s;
 
 // `title` must have a current version.
 bool LacksRendition(const proto::TitleRecord& title) {
@@ -54,21 +46,6 @@ bool IsReplicaServing(const CatalogView& catalog, ReplicaId id) {
   return replica != nullptr && IsServing(*replica);
 }
 
-// Returns whether `granted` lacks a rendition of the new reservation `reserved` that another replica or a later version
-// now serves.
-bool LacksWithdrawnRendition(const CatalogView& catalog, const proto::Ticket& reserved, const proto::Ticket& granted) {
-  const bool is_new =
-      Duration(reserved.resume_epoch()) - Duration(reserved.admission_unix_us()) < kMaxReservationDuration;
-  const proto::TitleRecord* title = catalog.FindById(TitleId{reserved.title_id()});
-  if (!IsAdaptive(reserved) || !is_new || title == nullptr || FindCurrentVersion(*title) == nullptr) return false;
-  return std::ranges::any_of(reserved.lower_renditions(), [&](const proto::CoveredRendition& covered) {
-    return !SelectRendition(granted, covered.rendition()) &&
-           !IsReplicaServing(catalog, ReplicaId{covered.replica_id()}) &&
-           (title->current_version() > reserved.title_version() ||
-            !ListServingReplicas(*title, covered.rendition()).empty());
-  });
-}
-
 }  // namespace
 
 Operation MakeSynchronization(const proto::StreamRecord& record) {
@@ -78,9 +55,9 @@ Operation MakeSynchronization(const proto::StreamRecord& record) {
   return operation;
 }
 
-bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
+bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket) {
   const auto is_usable = [&](const auto& covered) {
-    return covered.group() != group || IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
+    return IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
   };
   return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable);
 }
@@ -230,7 +207,7 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
     if (error.code == ErrorCode::kReplicaWithdrawn) {
       co_await CallAsync(&CatalogView::Refresh, context_.catalog);
       record.mutable_ticket()->set_resume_epoch(epoch);
-      if (!AreReplicasServing(context_.catalog, ticket, ticket.group()))
+      if (!AreReplicasServing(context_.catalog, ticket))
         co_return co_await ReserveStream(std::move(record), may_downgrade, std::move(guard));
       error.code = ErrorCode::kUnavailable;
     }
@@ -244,63 +221,6 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
     // A playback keeps its renditions for the whole film, so only a lasting cause may cost it one.
     if (!IsLastingError(ticket.group(), error)) KeepRendition(ticket.rendition(), *candidates);
     if (candidates->empty()) co_return std::unexpected(refusal.value_or(error));
-  }
-}
-
-Task<proto::StreamRecord> StreamRouter::SynchronizeGroups(proto::StreamRecord record) {
-  std::map<GroupIndex, Task<bool>> tasks;
-  for (const GroupIndex group : ListSecondaryGroups(record.ticket()))
-    tasks.emplace(group, SynchronizeGroup(group, record));
-  Result<> result;
-  for (const auto& [group, task] : tasks) {
-    const Result<bool> has_reservation = co_await task;
-    if (!has_reservation) result = ForwardError(has_reservation);
-    if (has_reservation.value_or(true)) continue;
-    auto& renditions = *record.mutable_ticket()->mutable_lower_renditions();
-    const auto is_in_group = [index = group](const auto& covered) { return covered.group() == index; };
-    renditions.erase(std::remove_if(renditions.begin(), renditions.end(), is_in_group), renditions.end());
-  }
-  if (!result) co_return ForwardError(result);
-  co_return record;
-}
-
-Task<proto::StreamRecord> StreamRouter::SynchronizeStart(proto::StreamRecord record) {
-  for (int change_count = 0;; ++change_count) {
-    auto result = co_await SynchronizeGroups(record);
-    if (!result || record.sequence() > 0 || change_count == kMaxReplicaChangeCount ||
-        !LacksWithdrawnRendition(context_.catalog, record.ticket(), result->ticket())) {
-      co_return result;
-    }
-    if (change_count > 0) co_await SleepFor(context_.loop, kReplicaChangeInterval);
-    Operation operation;
-    operation.set_stream_id(record.ticket().stream_id());
-    operation.mutable_renew()->set_resume_epoch(record.ticket().resume_epoch());
-    operation.mutable_renew()->set_scope(
-        IsCurrentVersion(context_.catalog, record.ticket()) ? Operation::Renew::REPLICAS : Operation::Renew::VERSION);
-    result = co_await SendOperation(GetHomeGroup(GetStreamId(record)), operation);
-    if (!result) co_return result;
-    record = *result;
-  }
-}
-
-Task<bool> StreamRouter::SynchronizeGroup(GroupIndex group, proto::StreamRecord record) {
-  const TimePoint deadline = context_.loop.Now() + kSynchronizationTimeout;
-  const Operation operation = MakeSynchronization(record);
-  while (true) {
-    const auto stored = co_await SendOperation(group, operation);
-    if (stored) co_return HasReservation(*stored, group);
-    if (record.is_revoked() || stored.error().code == ErrorCode::kPermissionDenied) co_return ForwardError(stored);
-    // An earlier viewer's reservation may cover renditions that this one does not use.
-    if (!IsAdaptive(record.ticket()) || IsLastingError(group, stored.error())) co_return false;
-    const bool is_late = context_.loop.Now() >= deadline;
-    // A group that has the reservation keeps a retiring replica for it, so only its own answer settles that.
-    const bool has_answered = stored.error().code == ErrorCode::kReplicaWithdrawn;
-    const bool is_withdrawn =
-        !AreReplicasServing(context_.catalog, record.ticket(), group) && !IsCatalogBeingRestored();
-    if ((has_answered || is_late) && is_withdrawn) co_return false;
-    if (is_late && has_answered) co_return MakeError(ErrorCode::kUnavailable, "{}", stored.error().message);
-    if (is_late) co_return ForwardError(stored);
-    co_await SleepFor(context_.loop, kSynchronizationRetryDelay);
   }
 }
 

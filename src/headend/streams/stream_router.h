@@ -32,14 +32,6 @@ class StreamRouter {
   // `guard` may be empty only for a stream that has no id yet.
   Task<proto::StreamRecord> ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard);
 
-  // Sends `record` to its secondary groups. Returns it without the renditions of those that have no capacity or replica
-  // for it, or are down. It waits for any other group, such as one whose owner is changing, and fails if that takes too
-  // long. For a revoked `record`, it fails unless every group has stored that.
-  Task<proto::StreamRecord> SynchronizeGroups(proto::StreamRecord record);
-  // As SynchronizeGroups, for a start or resume. If `record` has just been reserved with a replica that a move or a
-  // new version has withdrawn, it is reserved again, so that it has all renditions of one version.
-  Task<proto::StreamRecord> SynchronizeStart(proto::StreamRecord record);
-
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
   // their absence proves nothing. It must precede kNotFound, which ends a stream.
   Task<> ConfirmCatalog();
@@ -55,8 +47,6 @@ class StreamRouter {
   [[nodiscard]] bool IsLastingError(GroupIndex group, const Error& error) const;
   // Returns true if the catalog may lack replicas that it will soon have again, as after a loss of etcd.
   [[nodiscard]] bool IsCatalogBeingRestored() const;
-  // Returns whether `group` has a reservation for `record` afterwards.
-  Task<bool> SynchronizeGroup(GroupIndex group, proto::StreamRecord record);
 
   StreamContext context_;
   const PeerMonitor& peers_;
@@ -70,8 +60,8 @@ class StreamRouter {
 
 proto::StreamOperation MakeSynchronization(const proto::StreamRecord& record);
 
-// Returns whether every replica that `ticket` names in `group` takes new streams.
-bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group);
+// Returns whether every replica that `ticket` names takes new streams.
+bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket);
 
 // Returns whether `error` of ReserveStream is due to a version of the title that is later than that of `ticket`.
 bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error);

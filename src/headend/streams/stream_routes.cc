@@ -98,16 +98,14 @@ Json DescribeGroup(const proto::GroupConfig& config) {
 }
 
 // Returns GrantInfo.renditions. `version` is that of `ticket`.
-Json DescribeRenditions(const ClusterView& cluster, const proto::TitleInfo& version, const proto::Ticket& ticket) {
+Json DescribeRenditions(const GroupView& view, const proto::TitleInfo& version, const proto::Ticket& ticket) {
   Json renditions = Json::array();
   const auto add_rendition = [&](const auto& covered) {
-    const GroupView* view = cluster.FindGroup(covered.group());
-    if (view == nullptr) return;
     renditions.push_back(
         {{"rendition", covered.rendition()},
          {"bits_per_second", GetMeanBitrate(version.renditions(static_cast<int>(covered.rendition())))},
-         {"group", DescribeGroup(view->config)},
-         {"unavailable_slots", view->suspected_slots | view->unrebuilt_slots}});
+         {"group", DescribeGroup(view.config)},
+         {"unavailable_slots", view.suspected_slots | view.unrebuilt_slots}});
   };
   add_rendition(ticket);
   std::ranges::for_each(ticket.lower_renditions(), add_rendition);
@@ -174,7 +172,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   grant.set_rendition_count(version.renditions_size());
   Json response = ConvertMessageToJson(grant);
   response["group"] = DescribeGroup(view->config);
-  if (IsAdaptive(ticket)) response["renditions"] = DescribeRenditions(context.cluster, version, ticket);
+  if (IsAdaptive(ticket)) response["renditions"] = DescribeRenditions(*view, version, ticket);
   return Result<Json>(std::in_place, std::move(response));
 }
 
@@ -221,7 +219,6 @@ Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
     if (IsReplacedSince(context_.catalog, MakeInitialRecord(*admit).ticket(), record.error()))
       co_return co_await AdmitStream(call);
   }
-  if (record) record = co_await router_.SynchronizeStart(std::move(*record));
   if (record && request->title_version() != 0 && record->ticket().title_version() > request->title_version()) {
     co_return MakeError(ErrorCode::kNotFound, "version {} of \"{}\" was replaced during the admission",
                         request->title_version(), request->title());
@@ -255,9 +252,7 @@ Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   Operation operation;
   *operation.mutable_resume()->mutable_viewer() = std::move(*viewer);
   operation.mutable_resume()->set_viewer_epoch(request->viewer_epoch());
-  auto record = co_await SendForPath(call, operation);
-  if (!record) co_return record;
-  co_return co_await router_.SynchronizeStart(std::move(*record));
+  co_return co_await SendForPath(call, operation);
 }
 
 Task<proto::StreamRecord> StreamRoutes::RenewStream(ApiCall call) {
@@ -274,9 +269,7 @@ Task<proto::StreamRecord> StreamRoutes::RenewStream(ApiCall call) {
   renew.set_issue_unix_ms(request->link_signed_unix_ms());
   if (request->has_stopped_epoch()) renew.set_stopped_epoch(request->stopped_epoch());
   if (request->has_report_sequence()) renew.set_report_sequence(request->report_sequence());
-  auto record = co_await SendForPath(call, operation);
-  if (!record) co_return record;
-  co_return co_await router_.SynchronizeGroups(std::move(*record));
+  co_return co_await SendForPath(call, operation);
 }
 
 Task<proto::StreamRecord> StreamRoutes::LookUpStream(ApiCall call) {
@@ -293,9 +286,7 @@ Task<proto::StreamRecord> StreamRoutes::LookUpStream(ApiCall call) {
 Task<proto::StreamRecord> StreamRoutes::RevokeStream(ApiCall call) {
   Operation operation;
   operation.mutable_revoke();
-  auto record = co_await SendForPath(call, operation);
-  if (!record) co_return record;
-  co_return co_await router_.SynchronizeGroups(std::move(*record));
+  co_return co_await SendForPath(call, operation);
 }
 
 Task<proto::StreamRecord> StreamRoutes::SendForPath(const ApiCall& call, Operation operation) {

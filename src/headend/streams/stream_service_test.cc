@@ -62,14 +62,15 @@ TEST_F(StreamServiceTest, ATakeoverForOtherReplicasKeepsItsReservationWhileNewSt
   EXPECT_TRUE(take_over_stream({.needs_new_replicas = true}));
 }
 
-// The higher rendition is in group 0, and the lower one in group 1.
-class SplitTitleTest : public StreamServiceTest {
+// Both renditions are in group 0.
+class LadderTest : public StreamServiceTest {
  protected:
   void SetUp() override {
     StreamServiceTest::SetUp();
     proto::TitleInfo& version = *catalog.title.mutable_versions(0);
     (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
     catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
+    catalog.title.mutable_replicas(1)->mutable_info()->set_group(0);
     catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
   }
 
@@ -84,7 +85,7 @@ class SplitTitleTest : public StreamServiceTest {
   }
 };
 
-TEST_F(SplitTitleTest, ATakeoverForOtherReplicasKeepsTheReservationsAndThePauseOfAReplacedTitle) {
+TEST_F(LadderTest, ATakeoverForOtherReplicasKeepsTheReservationsAndThePauseOfAReplacedTitle) {
   const Admission admission = AdmitAdaptiveStream();
   ReportPosition(admission, {.generation = 1, .media_time = 8s, .is_paused = true});
   (*catalog.title.add_versions() = catalog.title.versions(0)).set_version(2);
@@ -97,7 +98,7 @@ TEST_F(SplitTitleTest, ATakeoverForOtherReplicasKeepsTheReservationsAndThePauseO
   EXPECT_TRUE(AttachViewer(*takeover));
 }
 
-TEST_F(SplitTitleTest, ATakeoverForOtherReplicasEndsTheReservationsThatItReplaces) {
+TEST_F(LadderTest, ATakeoverForOtherReplicasEndsTheReservationsThatItReplaces) {
   const Admission admission = AdmitAdaptiveStream();
   for (const GroupIndex group : {1, 0}) {  // Both renditions move there.
     for (auto& replica : *catalog.title.mutable_replicas()) {
@@ -110,7 +111,7 @@ TEST_F(SplitTitleTest, ATakeoverForOtherReplicasEndsTheReservationsThatItReplace
   }
 }
 
-TEST_F(SplitTitleTest, AStartDuringAReplacementGetsEveryRenditionOfOneVersion) {
+TEST_F(LadderTest, AStartDuringAReplacementGetsEveryRenditionOfOneVersion) {
   for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(true);
   std::optional<AdmissionResult> result;
   api.AdmitStream({.title = "film", .adaptivity = {.is_adaptive = true}},
@@ -131,13 +132,28 @@ TEST_F(SplitTitleTest, AStartDuringAReplacementGetsEveryRenditionOfOneVersion) {
   EXPECT_EQ(CountReservations(), 1);
 }
 
-TEST_F(SplitTitleTest, ARefusedResumeThatNeedsAHigherRateLeavesTheViewerItsReservation) {
+TEST_F(LadderTest, ARefusedResumeThatNeedsAHigherRateLeavesTheViewerItsReservation) {
   const Admission admission = AdmitAdaptiveStream();
   for (auto& replica : *catalog.title.mutable_replicas()) replica.set_state(proto::REPLICA_STATE_RETIRING);
   const Adaptivity adaptivity{.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
   EXPECT_FALSE(world.Await<Admission>([&](auto done) { api.ResumeStreamAs(admission.stream_id, adaptivity, done); }));
   EXPECT_TRUE(AttachViewer(admission));
-  EXPECT_EQ(CountReservations(1, 1), 1);
+  EXPECT_EQ(CountReservations(), 1);
+}
+
+TEST_F(LadderTest, AStreamOfASplitTitleHasOnlyTheRenditionsOfItsGroup) {
+  catalog.title.mutable_replicas(1)->mutable_info()->set_group(1);
+  const Admission admission = AdmitAdaptiveStream();
+  ASSERT_EQ(admission.renditions.size(), 1);
+  EXPECT_EQ(ReadTicket(admission).rendition(), 0);
+  EXPECT_EQ(CountReservations(1, 1), 0);
+}
+
+TEST_F(LadderTest, AGroupWithAllRenditionsIsPreferredToALessLoadedOne) {
+  proto::ReplicaInfo& incomplete_copy = *(*catalog.title.add_replicas() = catalog.title.replicas(0)).mutable_info();
+  incomplete_copy.set_group(1);
+  incomplete_copy.set_replica_id(3);
+  for (int count = 0; count < 6; ++count) EXPECT_EQ(AdmitAdaptiveStream().renditions.size(), 2);
 }
 
 TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
@@ -944,26 +960,6 @@ TEST_F(StreamServiceTest, ADelayedRenewalDoesNotRestartAStoppedStream) {
   EXPECT_EQ(CountReservations(), 0);
 }
 
-TEST_F(StreamServiceTest, AStartKeepsALowerRenditionThatMovesDuringItsAdmission) {
-  proto::TitleInfo& version = *catalog.title.mutable_versions(0);
-  (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
-  catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
-  catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
-  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(true);
-  std::optional<AdmissionResult> result;
-  api.AdmitStream({.title = "film", .adaptivity = {.is_adaptive = true}},
-                  [&](AdmissionResult granted) { result = std::move(granted); });
-  ASSERT_TRUE(world.RunUntil([&] { return CountReservations() == 1; }));
-  proto::ReplicaInfo& successor = *(*catalog.title.add_replicas() = catalog.title.replicas(1)).mutable_info();
-  successor.set_group(0);
-  successor.set_replica_id(3);
-  catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_RETIRING);
-  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(false);
-  ASSERT_TRUE(world.RunUntil([&] { return result.has_value(); }));
-  EXPECT_EQ(result->value().renditions.size(), 2);
-  EXPECT_EQ(CountReservations(), 1);
-}
-
 // The copy that an abandonment by 0.2.0 left differs from a record that a removal handed over only if that has a
 // report.
 TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition) {
@@ -975,7 +971,7 @@ TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosit
     *record.mutable_ticket() = ticket;
     record.mutable_ticket()->set_stream_id((is_handed_over ? 2 : 1) << 20);
     record.mutable_ticket()->set_group(1);
-    record.mutable_ticket()->add_lower_renditions()->set_group(0);
+    record.mutable_ticket()->set_had_secondary_groups(true);
     record.set_viewer_epoch(1);
     record.set_sequence(2);
     record.set_released_epoch(ticket.resume_epoch());

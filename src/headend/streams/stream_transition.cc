@@ -106,9 +106,7 @@ class GrantDecision {
     }
     // A takeover's player is playing and cannot wait, so its handshakes only delay later starts and resumes.
     if (reservation_action_ == kReissue) actions_.push_back(kCountResume);
-    Transition transition = Grant(Succession::kSameViewer);
-    transition.may_change_renditions = renew.scope() == Operation::Renew::VERSION;
-    return transition;
+    return Grant(Succession::kSameViewer);
   }
 
  private:
@@ -208,17 +206,6 @@ Transition DecideFirstAdmission(const proto::StreamRecord& record, const Operati
   return transition;
 }
 
-std::vector<StreamAction> DecideSynchronization(const proto::StreamRecord& record, const OwnerState& owner) {
-  if (record.is_revoked()) return {kRevoke};
-  // A `reserve` operation may have given the stream a later reservation since the read.
-  const uint64_t epoch = std::max(record.ticket().resume_epoch(), record.released_epoch());
-  if (owner.reservation != nullptr && owner.reservation->resume_epoch > epoch) return {kStore};
-  if (!HasReservation(record, owner.group)) return {kRelease, kStore};
-  const bool is_covered =
-      owner.reservation != nullptr && CoversTicket(*owner.reservation, SelectGroup(record.ticket(), owner.group));
-  return {is_covered ? kAdopt : kReserveHere, kRejectIfRevoked};
-}
-
 }  // namespace
 
 Result<Transition> DecideTransition(proto::StreamRecord record, const Operation& operation, const OwnerState& owner) {
@@ -238,7 +225,7 @@ Result<Transition> DecideTransition(proto::StreamRecord record, const Operation&
     case Operation::kRenew:
       return GrantDecision(std::move(record), owner).Renew(operation.renew());
     case Operation::kSynchronize:
-      return Transition{DecideSynchronization(record, owner), std::move(record)};
+      return Transition{{record.is_revoked() ? kRevoke : kStore}, std::move(record)};
     case Operation::kLookUp:
       if (operation.look_up().limit_ballot() <= record.limit_ballot() || !IsStreamActive(record))
         return Transition{{}, std::move(record)};

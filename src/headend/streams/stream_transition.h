@@ -21,11 +21,9 @@ enum class StreamAction : uint8_t {
   kStore,            // Writes the record as it is.
   kRevoke,           // Writes it as revoked, and then ends the reservation.
   kReissue,          // Writes it with a new epoch, to which the reservation passes.
-  kAdopt,            // Writes it, and passes the reservation to its epoch, which another group has issued.
-  kReserveHere,      // Writes it with a new reservation on the replica that it names in this group.
   kAdmit,            // Writes it with a new epoch and a reservation on any replica of its title version.
-  kReadmit,          // As kAdmit, after releasing what its secondary groups still reserve.
-  kReplace,          // As kAdmit. Only then does it release the reservations that the new ticket does not use.
+  kReadmit,          // As kAdmit, for a stream that has stopped.
+  kReplace,          // As kAdmit. Only then does it release a reservation that the new ticket does not use.
   kRejectIfRevoked,  // Runs kRevoke and kReject if the stream's URL or account was revoked during the write.
   kReject,           // Fails the operation, because the stream's URL or account is revoked.
 };

@@ -117,15 +117,7 @@ std::vector<Case> ListCases() {
       {"TakeoverForOtherReplicas", "ticket { link_id: 8 } is_paused: true",
        "renew { resume_epoch: 90 scope: REPLICAS }", replacement, "is_paused: true"},
 
-      {"SynchronizeLaterTicket", "", "synchronize { ticket { resume_epoch: 110 replica_id: 3 } }",
-       Actions{kAdopt, kRejectIfRevoked}},
-      {"SynchronizeOtherReplica", "", "synchronize { ticket { resume_epoch: 110 replica_id: 4 } }",
-       Actions{kReserveHere, kRejectIfRevoked}},
-      {"SynchronizeHigherRate", "",
-       "synchronize { ticket { resume_epoch: 110 replica_id: 3 reserved_bits_per_second: 1 } }",
-       Actions{kReserveHere, kRejectIfRevoked}},
-      {"SynchronizeRelease", "", "synchronize { released_epoch: 100 }", Actions{kRelease, kStore}},
-      {"SynchronizeReleaseBehindLaterReservation", "", "synchronize { released_epoch: 100 }", Actions{kStore}, "", 120},
+      {"SynchronizeWithoutRevocation", "", "synchronize { ticket { resume_epoch: 100 } }", Actions{kStore}},
       {"SynchronizeRevocation", "", "synchronize { is_revoked: true }", Actions{kRevoke}},
   };
 }

@@ -141,11 +141,12 @@ void ToggleRelativeTimes(proto::StreamRecord& record) {
   record.mutable_position_version()->set_epoch(ToggleRelativeTime(record.position_version().epoch(), epoch));
 }
 
-// No ticket is issued from the replica of a pointer or of an ended reservation. With several renditions, another group
-// may still have a reservation. A copy that has the replica wins every merge with this one.
+// No ticket is issued from the replica of a pointer or of an ended reservation. A copy that has the replica wins
+// every merge with this one.
 void ClearUnusedReplica(proto::StreamRecord& record) {
   const bool is_unused = record.is_pointer() || record.released_epoch() >= record.ticket().resume_epoch();
-  if (!is_unused || !record.ticket().lower_renditions().empty()) return;
+  if (!is_unused) return;
+  record.mutable_ticket()->clear_lower_renditions();
   record.mutable_ticket()->clear_replica_id();
   record.mutable_ticket()->clear_seed();
 }

@@ -59,7 +59,8 @@ TEST(PositionFrameTest, EveryTimeSurvivesBothFormatsOfTheArchive) {
       record.mutable_ticket()->set_issue_unix_ms(static_cast<int64_t>(time));
       record.mutable_viewer()->set_start_epoch(time);
       record.mutable_position_version()->set_epoch(time);
-      record.mutable_ticket()->add_lower_renditions();
+      record.mutable_ticket()->clear_replica_id();
+      record.mutable_ticket()->clear_seed();
       record.set_released_epoch(time);
       record.set_forwarded_epoch(time);
       EXPECT_EQ(DecodeFirstRecord(EncodeArchiveFrame({{StreamId{1}, record}})), record.SerializeAsString());

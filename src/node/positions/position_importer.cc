@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "auth/ticket_renditions.h"
 #include "base/hash.h"
 #include "protocol/group_config.h"
 
@@ -14,9 +13,10 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr double kLinkShare = 0.02;  // For each source.
 
 // The end of a reservation in `group` must not end the stream's reservation in the importing group.
-void ClearSecondaryReleases(GroupIndex group, proto::StreamPage& page) {
+void ClearForeignReleases(GroupIndex group, proto::StreamPage& page) {
   for (proto::StreamRecord& record : *page.mutable_records()) {
-    if (record.ticket().resume_epoch() == 0 || ListSecondaryGroups(record.ticket()).contains(group)) {
+    const proto::Ticket& ticket = record.ticket();
+    if (ticket.resume_epoch() == 0 || (ticket.had_secondary_groups() && ticket.group() != group)) {
       record.clear_released_epoch();
     }
   }
@@ -78,7 +78,7 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (page.awaits_former_holder()) sources_[slot].awaits_former_holder = true;
   if (plan_.kind == Kind::kOtherGroup) {
-    ClearSecondaryReleases(plan_.get_source_config().group(), page);
+    ClearForeignReleases(plan_.get_source_config().group(), page);
     // A drain that was cancelled and started again is another import, and so is the final pass of a removal.
     const proto::GroupConfig& source = plan_.get_source_config();
     const uint64_t pass_index = plan_.max_age < kPositionRetention ? 1 : 0;
