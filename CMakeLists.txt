@@ -24,11 +24,14 @@ stripecast_add_subdirectories(src/base src/io src/erasure src/auth src/rpc src/p
                               src/metadata src/node src/headend src/client src/ingest src/gateway src/cli
                               tools/load tools/scenario)
 if(BUILD_TESTING)
-  stripecast_add_subdirectories(tools/benchmark tests/simulation tests/fuzz tests/reproductions)
+  stripecast_add_subdirectories(tools/benchmark tests/simulation tests/fuzz tests/support)
 endif()
 
 add_custom_target(programs)
 add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load
                  stripecast-heap-probe)
+if(BUILD_TESTING)
+  add_dependencies(programs library-player)
+endif()
 
 include(cmake/install.cmake)

@@ -3,19 +3,45 @@
 import functools
 import shutil
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.isolation import KnownIssue, has_private_namespaces, make_isolated_command
 from tests.support.local_cluster import LocalCluster
 from tests.support.programs import REPOSITORY
 
 
+ISOLATED_TIMEOUT_S = 600
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: not item.get_closest_marker("long"))
+
+
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    """Runs a test with the marker `isolated` in a new pytest process, which has private namespaces."""
+    if not pyfuncitem.get_closest_marker("isolated") or has_private_namespaces():
+        return None
+    options = ["--quiet", "-m", "", "-p", "no:cacheprovider", f"--basetemp={pyfuncitem.funcargs['tmp_path']}/isolated"]
+    command = make_isolated_command(sys.executable, "-m", "pytest", *options, pyfuncitem.nodeid)
+    result = subprocess.run(
+        command, cwd=REPOSITORY, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=ISOLATED_TIMEOUT_S
+    )
+    if result.returncode != 0:
+        pytest.fail(result.stdout + result.stderr, pytrace=False)
+    if "1 xfailed" in result.stdout.splitlines()[-1]:
+        raise KnownIssue()
+    return True
+
+
 @pytest.fixture(autouse=True)
-def clear_environment(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Keeps the tests away from a cluster that the developer has selected."""
+def prepare_environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    """Keeps the tests away from a cluster that the developer has selected. Each test gets a `tmp_path`."""
+    monkeypatch.chdir(REPOSITORY)
     for name in ("STRIPECAST_CLUSTER", "STRIPECAST_TOKEN"):
         monkeypatch.delenv(name, raising=False)
 
@@ -32,9 +58,11 @@ def start_cluster(tmp_path: Path) -> Iterator[StartCluster]:
 
     yield start_new_cluster
     for cluster in clusters:
-        cluster.down()
-        shutil.rmtree(cluster.directory / "data")
-        (cluster.directory / "cluster.toml").unlink()  # Releases the ports.
+        cluster.end_processes()
+        # Removing cluster.toml releases the ports.
+        for path in cluster.directory.iterdir():
+            if path.name not in ("config", "logs"):
+                shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
     crash_reports = [report for cluster in clusters for report in cluster.find_crash_reports()]
     assert not crash_reports, "\n".join(crash_reports)
 

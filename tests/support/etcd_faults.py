@@ -10,7 +10,8 @@ from typing import Any
 
 from tests.support.local_cluster import LocalCluster, kill_process
 from tests.support.polling import wait_until
-from tests.support.programs import make_command
+from tests.support.programs import make_command, run_command
+
 
 PEER_URL = "unix://etcd-0:0"
 
@@ -51,3 +52,25 @@ def start_without_nodes(cluster: LocalCluster, nodes: list[Any]) -> Iterator[Non
             for node in nodes:
                 os.kill(node["pid"], signal.SIGCONT)
     cluster.up()
+
+
+def restore_snapshot_data(cluster):
+    """Replaces the data of the stopped etcd with the file that save_etcd_snapshot wrote."""
+    data_directory = cluster.directory / "data/etcd-0"
+    shutil.rmtree(data_directory)
+    options = "--name etcd-0 --initial-cluster etcd-0=unix://etcd-0:0 --initial-advertise-peer-urls unix://etcd-0:0"
+    run_command(
+        "etcdctl",
+        "snapshot",
+        "restore",
+        cluster.directory / "snapshot.db",
+        "--data-dir",
+        data_directory,
+        *options.split(),
+    )
+
+
+def wipe_etcd(cluster):
+    cluster.kill_processes("etcd-0")
+    shutil.rmtree(cluster.directory / "data/etcd-0")
+    cluster.start_processes("etcd-0")

@@ -1,5 +1,6 @@
 """A cluster of real processes, driven through the CLI and the HTTP API."""
 
+import functools
 import json
 import os
 import re
@@ -15,6 +16,8 @@ from email.message import Message
 from pathlib import Path
 from typing import Any
 
+from tests.support.cluster_processes import ClusterProcesses
+from tests.support.http_requests import send_request
 from tests.support.playback import Playback
 from tests.support.programs import make_command, run_program
 
@@ -39,9 +42,11 @@ def kill_process(pid: int) -> None:
         select.select([handle], [], [])
 
 
-class LocalCluster:
+class LocalCluster(ClusterProcesses):
     def __init__(self, directory: Path) -> None:
-        self.directory = directory
+        super().__init__(directory)
+        self.token = ""  # An admin token, issued at the first start.
+        self.mount_points: list[Path] = []  # They are unmounted at the end of the test.
         self.key_file = directory / "secrets" / "keys.json"
         self.ca_file = directory / "secrets" / "ca.crt"  # Exists only with TLS.
         self._playbacks: list[Playback] = []
@@ -51,14 +56,35 @@ class LocalCluster:
         arguments = [f"--{name.replace('_', '-')}={json.dumps(value)}" for name, value in flags.items()]
         arguments += [f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items()]
         run_program("cluster", "up", self.directory, "--detach", *arguments)
+        self.token = self.token or self.issue_token("admin")
 
     def down(self) -> None:
         for playback in self._playbacks:
             playback.kill()
         run_program("cluster", "down", self.directory)
 
+    def end_processes(self) -> None:
+        """Like `down`, but also ends `children` and unmounts `mount_points`."""
+        self.down()
+        for child in self.children:
+            child.kill()
+            child.wait()
+        for mount_point in self.mount_points:
+            subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
+
     def run(self, *arguments: object, check: bool = True, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:
         return run_program("--cluster", self.directory, *arguments, check=check, timeout_s=timeout_s)
+
+    def attempt(self, *arguments: object, timeout_s: float = 90) -> subprocess.CompletedProcess[str]:
+        """Runs a command that may fail or hang. The exit status is 124 after `timeout_s`."""
+        try:
+            return self.run(*arguments, check=False, timeout_s=timeout_s)
+        except subprocess.TimeoutExpired as error:
+            return subprocess.CompletedProcess(error.cmd, 124, "", f"no exit within timeout_s={timeout_s}")
+
+    def spawn_cli(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
+        self.children.append(child := subprocess.Popen(self.make_command(*arguments), **options))
+        return child
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run("--json", *arguments).stdout)
@@ -119,6 +145,22 @@ class LocalCluster:
     @property
     def gateway_urls(self) -> list[str]:
         return [gateway["url"] for gateway in self.get_status()["gateways"]]
+
+    @functools.cached_property
+    def headend_addresses(self) -> list[str]:
+        return [url.removeprefix("http://") for url in self.headend_urls]
+
+    @functools.cached_property
+    def gateway_address(self) -> str:
+        return self.gateway_url.removeprefix("http://")
+
+    def call_api(self, method: str, path: str, body: object = None, timeout_s: float = 10) -> tuple[int, Any]:
+        """Returns the result of send_request from the first head-end that answers."""
+        for address in self.headend_addresses:
+            status, content = send_request(address, method, path, body, self.token, timeout_s)
+            if status:
+                break
+        return status, content
 
     def issue_token(self, role: str) -> str:
         return self.run("token", role).stdout.strip()

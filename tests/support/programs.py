@@ -4,6 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = Path(os.environ.get("STRIPECAST_PROGRAM_DIRECTORY", REPOSITORY / "build" / "bin")).resolve()
 
@@ -29,3 +30,10 @@ def run_program(
     assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr}"
     assert "Sanitizer" not in result.stderr, result.stderr
     return result
+
+
+def run_command(*arguments):
+    """Returns the standard output as bytes, and raises unless the exit status is 0."""
+    result = subprocess.run(list(map(str, arguments)), stdin=subprocess.DEVNULL, capture_output=True)
+    assert result.returncode == 0, f"{result.args}: {result.stderr.decode(errors='replace')}"
+    return result.stdout

@@ -1,0 +1,39 @@
+"""Ingests and exports titles through the CLI."""
+
+import hashlib
+import json
+import subprocess
+
+from tests.support.media_files import generate_film
+
+
+def attempt_ingest(cluster, *arguments):
+    """Returns (is_saved, output without the cluster's directory) of an ingest that may be refused."""
+    result = cluster.attempt("ingest", *arguments)
+    output = (result.stderr + result.stdout).replace(f"{cluster.directory}/", "").strip()
+    assert result.returncode in (0, 1, 2), f"ingest exited with status {result.returncode}: {output}"
+    print(f"ingest: exit_status={result.returncode} output={output!r}")
+    return result.returncode == 0, output
+
+
+def ingest_title(cluster, title, *paths_and_options):
+    return json.loads(cluster.run("ingest", *paths_and_options, "--title", title, "--json").stdout)[0]
+
+
+def ingest_two_renditions(cluster, title, duration_s, *options, seed=1):
+    """Rendition 0 has 0.7 Mbit/s, and rendition 1 has 2 Mbit/s."""
+    low_film = generate_film(cluster, "low.mp4", duration_s, 0.7, seed)
+    return ingest_title(cluster, title, low_film, generate_film(cluster, "high.mp4", duration_s, 2, seed), *options)
+
+
+def export_sha256(cluster, title, timeout_s=40):
+    """Returns the SHA-256 of the export of `title`, or a text that starts with 'error'."""
+    try:
+        result = subprocess.run(
+            cluster.make_command("export", title, "-o", "-"), capture_output=True, timeout=timeout_s
+        )
+    except subprocess.TimeoutExpired:
+        return f"error: no exit within timeout_s={timeout_s}"
+    return (
+        f"error: {result.stderr.decode().strip()}" if result.returncode else hashlib.sha256(result.stdout).hexdigest()
+    )
