@@ -94,6 +94,16 @@ paths:
     get:
       summary: Read the playlist of an existing playback
       responses: *manifest_responses
+  /playbacks/{token}/tracks/{track}/{file}:
+    parameters:
+      - *token
+      - {name: track, in: path, required: true, schema: {type: string, examples: [9f86d081884c7d65, 0.1.1]}}
+      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt]}}
+    get:
+      summary: Read a file that a manifest lists
+      responses:
+        "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
+        default: *error
   /playbacks/{token}/{rendition}/{track}/{file}:
     parameters:
       - *token

@@ -28,11 +28,20 @@ struct FileName {
   std::string name;
   TrackLocation location;  // A subtitle has only `track`.
   uint32_t segment = 0;
+  std::string track_path;  // The whole path of a file under tracks/.
 };
 
 FileName ParseFileName(const PlayerCall& call) {
   using enum FileName::Kind;
   const std::string &name = call.GetParameter("file"), &rendition = call.GetParameter("rendition");
+  if (rendition == "tracks") {
+    const TrackName track = ParseTrackName(call.GetParameter("track")).value_or(RenditionName());
+    const auto* packaged = std::get_if<PackagedTrackName>(&track);
+    return {.kind = name == "playlist.m3u8" ? kTrackPlaylist : kSegment,
+            .name = name,
+            .location = packaged ? TrackLocation{packaged->rendition, packaged->track} : TrackLocation{UINT32_MAX},
+            .track_path = fmt::format("tracks/{}/{}", call.GetParameter("track"), name)};
+  }
   const TrackLocation location{ParseIndex(rendition), ParseIndex(call.GetParameter("track"))};
   if (name == "playlist.m3u8") return {rendition == "subtitles" ? kSubtitlePlaylist : kTrackPlaylist, name, location};
   if (name == "cues.vtt" && rendition == "subtitles") return {kSubtitleCues, name, location};
@@ -57,6 +66,17 @@ Result<> CheckFileExists(const FileName& file, size_t segment_count, size_t subt
 void SendOpenFile(const PlayerCall& call, FileName file, uint32_t video_timescale, Playback& playback,
                   PresentationFiles& files) {
   if (file.kind != FileName::Kind::kManifest) file.location = playback.ResolveTrack(file.location);
+  if (!file.track_path.empty()) {
+    const Result<FilePlan> plan = files.PlanFile(files.FindTrack(file.location)
+                                                     ? files.presentation().GetTrackDirectory(file.location) + file.name
+                                                     : file.track_path,
+                                                 0);
+    if (!plan) return call.Fail(ForwardError(plan));
+    if (!plan->units) return call.Reply(plan->content_type, plan->body);
+    return playback.FetchSegment(
+        {file.location, {plan->first_unit, plan->units->last}, call.GetAbortFlag(), video_timescale},
+        call.ContinueWith(std::bind_front(&PlayerCall::Reply, call, plan->content_type)));
+  }
   const SegmentList* track = files.FindTrack(file.location);
   const Result<> exists = CheckFileExists(file, track != nullptr ? track->segments.size() : 0, files.subtitle_count());
   if (!exists) return call.Fail(ForwardError(exists));

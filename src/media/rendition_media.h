@@ -19,10 +19,15 @@ class RenditionMedia {
  public:
   // Rejects a later format version, and a description that does not have `unit_count` units.
   static Result<std::unique_ptr<const RenditionMedia>> Parse(const std::string& bytes, UnitIndex unit_count);
+  // Like Parse, but derives no property that an earlier release has not stored. The result can package units, but may
+  // describe a track incompletely in a playlist or an init segment.
+  static Result<std::unique_ptr<const RenditionMedia>> ParseWithoutCompletion(const std::string& bytes,
+                                                                              UnitIndex unit_count);
 
   [[nodiscard]] const proto::MediaDescription& description() const { return description_; }
   [[nodiscard]] const Movie& movie() const { return movie_; }
   [[nodiscard]] TrackIndex track_count() const { return description_.tracks_size(); }
+  [[nodiscard]] bool IsTransportStream() const { return description_.ts_stride() != 0; }
 
   [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
   [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
@@ -30,6 +35,9 @@ class RenditionMedia {
   [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track, uint32_t video_timescale = 0) const;
 
  private:
+  Result<> ParseDescription(const std::string& bytes);
+  Result<> ParseHeader(UnitIndex unit_count);
+
   proto::MediaDescription description_;
   Movie movie_;  // Refers to `description_`.
 };

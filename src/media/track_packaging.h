@@ -9,6 +9,9 @@ namespace stripecast {
 // Bytes in several parts, which are not joined because that would copy them.
 using BufferList = std::vector<Buffer>;
 
+// The unit of a track that has no samples in it. A manifest has no empty unit, and players skip this box.
+constexpr std::string_view kEmptyTrackUnit("\0\0\0\10free", 8);
+
 // It only refers to its arguments.
 class TrackPackager {
  public:

@@ -1,1 +1,1 @@
-stripecast_add_library(packaging DIRECTORIES . dash hls segmenter DEPENDS stripecast_media)
+stripecast_add_library(packaging DIRECTORIES . dash hls segmenter DEPENDS stripecast_media stripecast_protocol)

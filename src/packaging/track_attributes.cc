@@ -220,11 +220,20 @@ std::string WriteWebVtt(const proto::SubtitleTrack& track) {
   return text;
 }
 
-uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration) {
+uint64_t EstimateMaxWebVttBitrate(const Presentation& presentation) {
   constexpr size_t kMaxHeaderSize = 34;  // Of the file, and of a cue.
-  size_t size = kMaxHeaderSize;
-  for (const proto::SubtitleCue& cue : track.cues()) size += kMaxHeaderSize + cue.settings().size() + cue.text().size();
-  return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) / ToSeconds(std::max(duration, 1us))));
+  constexpr size_t kMaxExpansion = 4;    // Of a serialized cue, whose times take at least 9 bytes after its first 2 s.
+  size_t max_size = 0;
+  for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
+    size_t size = kMaxHeaderSize;
+    for (const proto::SubtitleCue& cue : track->cues())
+      size += kMaxHeaderSize + cue.settings().size() + cue.text().size();
+    max_size = std::max(max_size, size);
+  }
+  for (const StoredSubtitles& subtitles : presentation.stored_subtitles)
+    max_size = std::max(max_size, kMaxHeaderSize + (kMaxExpansion * subtitles.length));
+  return static_cast<uint64_t>(
+      std::ceil(8.0 * static_cast<double>(max_size) / ToSeconds(std::max(presentation.GetDuration(), 1us))));
 }
 
 }  // namespace stripecast

@@ -56,7 +56,7 @@ std::string FormatUuid(ByteSpan bytes);
 
 // Returns a WebVTT file with all cues of `track`.
 std::string WriteWebVtt(const proto::SubtitleTrack& track);
-// Returns an upper bound for the bits per second of that file in a presentation of `duration`.
-uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration);
+// Returns an upper bound for the bits per second of that file, for any subtitle track of `presentation`.
+uint64_t EstimateMaxWebVttBitrate(const Presentation& presentation);
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 """The requests that a player makes to a gateway."""
 
+import itertools
 import re
 from pathlib import Path
 from typing import Any
@@ -42,9 +43,17 @@ class HlsClient:
         self.cluster = cluster
         self.base_url = url
         self.master_playlist = self.fetch_body("").decode()
-        variants = re.findall(r"^([^#].*/)?(\d+)/0/playlist.m3u8$", self.master_playlist, re.MULTILINE)
+        variants = re.findall(r"^([^#].*/)?tracks/([^/]+)/playlist.m3u8$", self.master_playlist, re.MULTILINE)
         self.base_url = urljoin(url, variants[0][0] or ".")
-        self.renditions = sorted({int(rendition) for _, rendition in variants})
+        self.video_tracks: list[str] = list(dict.fromkeys(track for _, track in variants))
+
+    @property
+    def renditions(self) -> list[int]:
+        """Returns the listed renditions. A stored track's id does not state its rendition, so those are probed."""
+        if "." in self.video_tracks[0]:
+            return sorted(int(track.partition(".")[0]) for track in self.video_tracks)
+        indexes = (index for index in range(32) if self.send_request(f"{index}/0/init.mp4").status == 200)
+        return list(itertools.islice(indexes, len(self.video_tracks)))
 
     def send_request(self, path: str, body: object = None) -> Response:
         return self.cluster.request("GET" if body is None else "POST", urljoin(self.base_url, path), body, role=None)

@@ -36,7 +36,7 @@ class SavedTitle:
 
     def fetch_track(self, playlist_uri: str) -> bytes:
         url = urljoin(self.client.base_url, playlist_uri)
-        names = re.findall(r"init\.mp4|\d+\.m4s|cues\.vtt", self.client.fetch_body(url).decode())
+        names = re.findall(r"init\.mp4|[\d-]+\.m4s|cues\.vtt", self.client.fetch_body(url).decode())
         return b"".join(self.client.fetch_body(urljoin(url, name)) for name in names)
 
     def fetch_subtitles(self) -> list[str]:

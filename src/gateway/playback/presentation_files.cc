@@ -97,14 +97,13 @@ BufferList PresentationFiles::GetManifest(std::string_view file_name, std::strin
   return parts;
 }
 
-Buffer PresentationFiles::GetMediaPlaylist(TrackLocation location) {
-  return GetFile(fmt::format("{}/{}", location.rendition, location.track), [&] {
-    return WriteMediaPlaylist(presentation_, *presentation_.renditions[location.rendition], location.track);
-  });
+Buffer PresentationFiles::GetMediaPlaylist(TrackLocation location, SegmentNaming naming) {
+  return GetFile(fmt::format("{}/{}/{}", location.rendition, location.track, std::to_underlying(naming)),
+                 [&] { return WriteMediaPlaylist(presentation_, location, naming); });
 }
 
 Buffer PresentationFiles::GetSubtitleCues(uint32_t track) {
-  return GetFile(fmt::format("subtitles/{}", track), [&] { return WriteWebVtt(*subtitles_[track]); });
+  return GetFile(presentation_.GetSubtitleDirectory(track), [&] { return WriteWebVtt(*subtitles_[track]); });
 }
 
 Buffer PresentationFiles::GetFile(const std::string& key, const std::function<std::string()>& write_file) {

@@ -4,9 +4,32 @@
 #include <map>
 #include <string>
 
+#include "packaging/hls/hls_playlist.h"
 #include "packaging/segmenter/rendition.h"
 
 namespace stripecast {
+
+// Consecutive units of what one replica stores.
+struct SourceUnits {
+  TrackName source;  // A StoredTrackName or a RenditionName.
+  UnitIndex first = 0;
+  UnitIndex last = 0;
+};
+
+// How to answer a request for one file of a playback.
+struct FilePlan {
+  const char* content_type = "";
+  BufferList body;                   // The file, unless `units` is set.
+  std::optional<SourceUnits> units;  // The input of PresentationFiles::AssembleFile.
+
+  // The remaining fields are set only for a media segment.
+  const Rendition* rendition = nullptr;  // Has the timeline of `units`.
+  TrackName track;
+  UnitIndex first_unit = 0;  // Of the segment. `units` may start earlier.
+  bool is_video = false;
+  // The interleaved renditions whose units yield the same segment. The caller may put any of them in `units->source`.
+  std::vector<RenditionIndex> equivalent_renditions;
+};
 
 // A presentation and its files other than media segments. Each file is written once, for all playbacks that share the
 // object, because that takes time in proportion to the title's length. Not thread-safe.
@@ -15,6 +38,16 @@ class PresentationFiles {
   explicit PresentationFiles(Presentation presentation);
 
   [[nodiscard]] const Presentation& presentation() const { return presentation_; }
+
+  // `path` is relative to the playback's directory; see docs/players.md. `video_timescale` is that of PlaybackClaims,
+  // and applies to the paths that name no packaging version. Fails with kNotFound.
+  Result<FilePlan> PlanFile(std::string_view path, uint32_t video_timescale);
+  // `units` are those of `plan.units`. The units of a stored video or audio track are neither parsed nor copied.
+  Result<BufferList> AssembleFile(const FilePlan& plan, BufferList units);
+  // Returns the segments of a video or audio track, with the times that the MPD states, or null if there is no such
+  // track.
+  const std::vector<Segment>* FindSegments(const TrackName& name);
+
   // Returns null if the presentation has no such track.
   [[nodiscard]] const SegmentList* FindTrack(TrackLocation location) const;
   [[nodiscard]] size_t subtitle_count() const { return subtitles_.size(); }
@@ -33,15 +66,19 @@ class PresentationFiles {
   // `file_name` is kHlsFileName or kDashFileName. `base_url` leads from the file's URL to the playback's directory.
   BufferList GetManifest(std::string_view file_name, std::string_view base_url);
   // These require an existing track.
-  Buffer GetMediaPlaylist(TrackLocation location);
+  Buffer GetMediaPlaylist(TrackLocation location, SegmentNaming naming = SegmentNaming::kNumber);
   Buffer GetSubtitleCues(uint32_t track);
 
  private:
+  std::optional<FilePlan> PlanTrackFile(const TrackName& name, std::string_view file_name, SegmentNaming naming);
+  std::optional<FilePlan> PlanSubtitleFile(size_t index, std::string_view file_name);
+  FilePlan PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit, UnitIndex last_unit);
   Buffer GetFile(const std::string& key, const std::function<std::string()>& write_file);
 
   Presentation presentation_;
   std::vector<const proto::SubtitleTrack*> subtitles_;
   std::map<std::tuple<RenditionIndex, TrackIndex, RenditionIndex>, bool> has_same_audio_;
+  std::map<TrackName, std::vector<Segment>> converted_segments_;  // For PackagingVersion::kCommonTimescale.
   std::map<std::string, Buffer> files_;
 };
 

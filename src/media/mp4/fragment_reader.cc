@@ -166,6 +166,16 @@ std::vector<Sample> ReadTableSamples(ByteSpan sample_table, uint32_t sample_coun
   return samples;
 }
 
+// Appends the bytes of `ranges` to `spans`. Returns false unless they are inside `unit`, which is at `file_offset`.
+bool ResolveRanges(ByteSpan unit, uint64_t file_offset, std::span<const ByteRange> ranges,
+                   std::vector<ByteSpan>& spans) {
+  return std::ranges::all_of(ranges, [&](const ByteRange& range) {
+    ByteReader reader(unit);
+    spans.push_back(reader.SkipBytes(range.offset - file_offset).ReadBytes(range.size));
+    return !reader.has_failed();
+  });
+}
+
 }  // namespace
 
 ByteReader SkipAuxiliaryType(ByteSpan payload) {
@@ -210,6 +220,31 @@ Result<std::vector<LocatedFragment>> ParseSampleTables(const Movie& movie) {
     LocatedFragment located{{.track_id = track.id, .samples = ReadTableSamples(track.sample_table, sample_count)}};
     located.ranges = ReadChunkRanges(track.sample_table, located.fragment.samples);
     fragments.push_back(std::move(located));
+  }
+  return fragments;
+}
+
+Result<std::vector<TrackFragment>> ParseUnitFragments(const Movie& movie, ByteSpan unit, uint64_t file_offset) {
+  std::vector<TrackFragment> fragments;
+  size_t sample_count = 0;
+  for (const Box& box : ParseBoxes(unit)) {
+    if (box.type != "moof" && !(box.type == "moov" && file_offset == 0)) continue;
+    const uint64_t box_offset = file_offset + (box.bytes.data() - unit.data());
+    auto located = box.type == "moof" ? ParseMovieFragment(movie, box.payload, box_offset) : ParseSampleTables(movie);
+    if (!located) return ForwardError(located);
+    for (auto& [fragment, ranges, encryption_ranges] : *located) {
+      if (!ResolveRanges(unit, file_offset, ranges, fragment.data) ||
+          !ResolveRanges(unit, file_offset, encryption_ranges, fragment.encryption_data)) {
+        return MakeError(ErrorCode::kInvalidArgument, "the {} box at byte {} refers to data outside its fragment",
+                         box.type, box_offset);
+      }
+      sample_count += fragment.samples.size();
+      if (sample_count > kMaxSampleCount) {
+        return MakeError(ErrorCode::kInvalidArgument, "the fragments from byte {} to {} have more than {} samples",
+                         file_offset, box_offset, kMaxSampleCount);
+      }
+      fragments.push_back(std::move(fragment));
+    }
   }
   return fragments;
 }

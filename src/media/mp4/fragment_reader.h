@@ -31,4 +31,7 @@ Result<std::vector<LocatedFragment>> ParseMovieFragment(const Movie& movie, Byte
 // Returns the samples that the `moov` box of a fragmented file holds itself. They precede those of the first `moof`.
 Result<std::vector<LocatedFragment>> ParseSampleTables(const Movie& movie);
 
+// Returns the fragments of all tracks in `unit`, which starts at `file_offset`. Their data refers to `unit`.
+Result<std::vector<TrackFragment>> ParseUnitFragments(const Movie& movie, ByteSpan unit, uint64_t file_offset);
+
 }  // namespace stripecast

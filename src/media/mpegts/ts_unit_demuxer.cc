@@ -156,8 +156,8 @@ class AudioConverter : public TrackConverter {
 
 class TsUnitDemuxer : public UnitDemuxer {
  public:
-  TsUnitDemuxer(const proto::MediaDescription& description, const Movie& movie)
-      : description_(description), movie_(movie), pid_map_(description) {}
+  TsUnitDemuxer(const proto::MediaDescription& description, const Movie& movie, std::optional<uint32_t> selected_track)
+      : description_(description), movie_(movie), selected_track_(selected_track), pid_map_(description) {}
 
   Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) override {
     if (file_offset != next_offset_) ResetConverters();
@@ -170,7 +170,8 @@ class TsUnitDemuxer : public UnitDemuxer {
          offset += stride) {
       const std::optional<TsPacket> packet = ParseTsPacket(unit.subspan(offset, stride));
       const auto track = packet ? pid_map_.FindTrack(packet->pid, file_offset + offset) : std::nullopt;
-      if (track) converters_[*track]->AddPacket(*packet);
+      if (track && (!selected_track_ || std::cmp_equal(*track, *selected_track_)))
+        converters_[*track]->AddPacket(*packet);
     }
     std::vector<TrackFragment> fragments;
     fragments.reserve(converters_.size());
@@ -193,6 +194,7 @@ class TsUnitDemuxer : public UnitDemuxer {
 
   const proto::MediaDescription& description_;
   const Movie& movie_;
+  std::optional<uint32_t> selected_track_;
   PidMap pid_map_;
   std::vector<std::unique_ptr<TrackConverter>> converters_;
   std::optional<uint64_t> next_offset_;
@@ -200,8 +202,9 @@ class TsUnitDemuxer : public UnitDemuxer {
 
 }  // namespace
 
-std::unique_ptr<UnitDemuxer> CreateTsUnitDemuxer(const proto::MediaDescription& description, const Movie& movie) {
-  return std::make_unique<TsUnitDemuxer>(description, movie);
+std::unique_ptr<UnitDemuxer> CreateTsUnitDemuxer(const proto::MediaDescription& description, const Movie& movie,
+                                                 std::optional<uint32_t> selected_track) {
+  return std::make_unique<TsUnitDemuxer>(description, movie, selected_track);
 }
 
 }  // namespace stripecast

@@ -19,11 +19,7 @@ std::string EscapeXml(std::string_view text) {
   return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
 }
 
-std::string FormatSegmentTimeline(std::vector<Segment> segments, TimescaleChange change) {
-  for (Segment& segment : segments) {
-    segment.start_ticks = change.ConvertTicks(segment.start_ticks);
-    segment.end_ticks = change.ConvertTicks(segment.end_ticks);
-  }
+std::string FormatSegmentTimeline(std::span<const Segment> segments) {
   const auto get_duration = [](const Segment& segment) { return segment.end_ticks - segment.start_ticks; };
   std::string text;
   for (auto first = segments.begin(), end = first; first != segments.end(); first = end) {
@@ -41,15 +37,16 @@ std::string FormatRepresentation(const Presentation& presentation, std::string_v
       TrackPackager(media.GetTrack(track), media.GetMovieTrack(track), presentation.ChooseVideoTimescale())
           .timescale_change();
   return fmt::format(R"(<Representation id="{0}-{1}" bandwidth="{2}" codecs="{3}" {4}>
-{7}<SegmentTemplate timescale="{5}" startNumber="0" initialization="{8}{0}/{1}/init.mp4" media="{8}{0}/{1}/$Number$.m4s">
+{7}<SegmentTemplate timescale="{5}" initialization="{8}{9}init.mp4" media="{8}{9}t$Time$.m4s">
 <SegmentTimeline>
 {6}</SegmentTimeline>
 </SegmentTemplate>
 </Representation>
 )",
                      index, track, rendition.tracks[track].peak_bits_per_second, GetCodecString(media, track),
-                     attributes, change.target, FormatSegmentTimeline(rendition.tracks[track].segments, change),
-                     children, base_url);
+                     attributes, change.target,
+                     FormatSegmentTimeline(ConvertSegmentTimes(rendition.tracks[track].segments, change)), children,
+                     base_url, presentation.GetTrackDirectory({index, track}));
 }
 
 std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
@@ -223,11 +220,11 @@ std::string FormatAudioSet(const Presentation& presentation, std::string_view ba
   return FormatAdaptationSet("audio/mp4", FormatLanguage(choice), children);
 }
 
-std::string FormatSubtitleSet(std::string_view base_url, const TrackChoice& choice) {
+std::string FormatSubtitleSet(const Presentation& presentation, std::string_view base_url, const TrackChoice& choice) {
   const std::string representation = fmt::format(
       "<Representation id=\"text-{0}\" "
-      "bandwidth=\"256\"><BaseURL>{1}subtitles/{0}/cues.vtt</BaseURL></Representation>\n",
-      choice.location.track, base_url);
+      "bandwidth=\"256\"><BaseURL>{1}{2}cues.vtt</BaseURL></Representation>\n",
+      choice.location.track, base_url, presentation.GetSubtitleDirectory(choice.location.track));
   // Without an id, dash.js gives all tracks of one language the same text track.
   return FormatAdaptationSet("text/vtt", fmt::format(" id=\"{}\"{}", choice.location.track + 1, FormatLanguage(choice)),
                              FormatLabelAndRoles(TrackKind::kSubtitles, choice) + representation);
@@ -242,7 +239,8 @@ std::string WriteDashManifest(const Presentation& presentation, std::string_view
   for (const TrackChoice& choice : ListAudioChoices(presentation, presentation.ListAudioTracks())) {
     sets += FormatAudioSet(presentation, base_url, choice);
   }
-  for (const TrackChoice& choice : ListSubtitleChoices(presentation)) sets += FormatSubtitleSet(base_url, choice);
+  for (const TrackChoice& choice : ListSubtitleChoices(presentation))
+    sets += FormatSubtitleSet(presentation, base_url, choice);
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
 <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013"
      xmlns:scte214="urn:scte:dash:scte214-extensions" type="static"

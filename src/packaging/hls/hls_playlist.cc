@@ -58,8 +58,9 @@ MediaGroup MakeAudioGroup(const Presentation& presentation, std::string_view bas
   for (const TrackChoice& choice : choices) {
     const auto& [index, track] = choice.location;
     const Rendition& rendition = *presentation.renditions[index];
-    group.tags += fmt::format("{},{},URI=\"{}{}/{}/playlist.m3u8\"\n", FormatMediaTag("AUDIO", group_id, choice),
-                              FormatAudioAttributes(*rendition.media, track), base_url, index, track);
+    group.tags += fmt::format("{},{},URI=\"{}{}playlist.m3u8\"\n", FormatMediaTag("AUDIO", group_id, choice),
+                              FormatAudioAttributes(*rendition.media, track), base_url,
+                              presentation.GetTrackDirectory(choice.location));
     group.codecs.insert("," + GetCodecString(*rendition.media, track));
     group.peak_bitrate = std::max(group.peak_bitrate, rendition.tracks[track].peak_bits_per_second);
     group.mean_bitrate = std::max(group.mean_bitrate, rendition.tracks[track].mean_bits_per_second);
@@ -125,13 +126,10 @@ MediaGroup MakeSubtitleGroup(const Presentation& presentation, std::string_view 
   MediaGroup group;
   for (const TrackChoice& choice : ListSubtitleChoices(presentation)) {
     group.attribute = ",SUBTITLES=\"subtitles\"";
-    group.tags += fmt::format("{},URI=\"{}subtitles/{}/playlist.m3u8\"\n",
-                              FormatMediaTag("SUBTITLES", "subtitles", choice), base_url, choice.location.track);
+    group.tags += fmt::format("{},URI=\"{}{}playlist.m3u8\"\n", FormatMediaTag("SUBTITLES", "subtitles", choice),
+                              base_url, presentation.GetSubtitleDirectory(choice.location.track));
   }
-  for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
-    group.peak_bitrate = std::max(group.peak_bitrate, EstimateWebVttBitrate(*track, presentation.GetDuration()));
-  }
-  group.mean_bitrate = group.peak_bitrate;
+  group.mean_bitrate = group.peak_bitrate = EstimateMaxWebVttBitrate(presentation);
   return group;
 }
 
@@ -190,18 +188,23 @@ std::string WriteMasterPlaylist(const Presentation& presentation, std::string_vi
                           video.mean_bits_per_second + audio.mean_bitrate + subtitles.mean_bitrate,
                           GetCodecString(media, kVideoTrack), fmt::join(audio.codecs, ""), FormatVideoAttributes(media),
                           audio.attribute, subtitles.attribute, captions.attribute);
-      text += fmt::format("{}{}/{}/playlist.m3u8\n", base_url, index, kVideoTrack);
+      text += fmt::format("{}{}playlist.m3u8\n", base_url, presentation.GetTrackDirectory({index, kVideoTrack}));
     }
   }
   return text;
 }
 
-std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition& rendition, TrackIndex track) {
+std::string WriteMediaPlaylist(const Presentation& presentation, TrackLocation location, SegmentNaming naming) {
+  const Rendition& rendition = *presentation.renditions[location.rendition];
+  const TrackIndex track = location.track;
   std::string body = FormatKeyTags(*rendition.media, track) + "#EXT-X-MAP:URI=\"init.mp4\"\n";
   const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
   for (size_t index = 0; const Segment& segment : rendition.tracks[track].segments) {
     const Duration duration = ConvertTicksToDuration(segment.end_ticks - segment.start_ticks, timescale);
-    body += fmt::format("#EXTINF:{:.6f},\n{}.m4s\n", ToSeconds(duration), index++);
+    const std::string name = naming == SegmentNaming::kNumber
+                                 ? std::to_string(index++)
+                                 : fmt::format("{}-{}", segment.first_unit, segment.last_unit);
+    body += fmt::format("#EXTINF:{:.6f},\n{}.m4s\n", ToSeconds(duration), name);
   }
   return FormatVodPlaylist(presentation.GetMaxSegmentDuration(), body);
 }

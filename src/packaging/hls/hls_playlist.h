@@ -9,7 +9,12 @@ namespace stripecast {
 
 // `base_url` leads from the playlist's own URL to the playback's directory.
 std::string WriteMasterPlaylist(const Presentation& presentation, std::string_view base_url);
-std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition& rendition, TrackIndex track);
+
+enum class SegmentNaming : uint8_t {
+  kUnitRange,  // FIRST-LAST.m4s, under tracks/TRACK/.
+  kNumber,     // NUMBER.m4s, under RENDITION/TRACK/.
+};
+std::string WriteMediaPlaylist(const Presentation& presentation, TrackLocation location, SegmentNaming naming);
 std::string WriteSubtitlePlaylist(const Presentation& presentation);
 
 }  // namespace stripecast

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/checksum.h"
@@ -13,7 +15,6 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMinSegmentDuration = 1s;
-constexpr Duration kMaxSegmentDuration = 12s;
 constexpr uint64_t kUnitOverhead = kMovieFragmentOverhead + kMaxTrackFragmentOverhead;
 constexpr Duration kMaxDenseUnitDuration = 3100ms;
 constexpr int kMaxPostponementCount = 4;
@@ -116,6 +117,14 @@ std::vector<Segment> ListSegments(const proto::MediaDescription& description, co
   return segments;
 }
 
+// The description of a stored track has the exact length of each unit.
+void SetStoredSizes(const proto::MediaTrack& track, std::span<Segment> segments) {
+  for (Segment& segment : segments) {
+    const auto lengths = track.byte_counts().begin();
+    segment.size = std::accumulate(lengths + segment.first_unit, lengths + segment.last_unit + 1, uint64_t{0});
+  }
+}
+
 SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale) {
   const auto compute_bitrate = [timescale](uint64_t size, int64_t ticks) {
     return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) * timescale / static_cast<double>(ticks)));
@@ -159,15 +168,10 @@ std::string DigestSubtitles(const proto::SubtitleTrack& track) {
   return hash.FinishDigest();
 }
 
-// Returns, for each audio track, what other encodes of it share.
-std::vector<std::string> ListAudioKeys(const Rendition& rendition) {
-  std::vector<std::string> keys;
-  for (TrackIndex index = kVideoTrack + 1; index < rendition.media->track_count(); ++index) {
-    const proto::MediaTrack& track = rendition.media->GetTrack(index);
-    keys.push_back(fmt::format("{} {} {} {} {}", track.codec_name(), track.channel_count(), track.label().language(),
-                               fmt::join(track.label().roles(), ","), track.label().name()));
-  }
-  return keys;
+// Returns what other encodes of an audio track share.
+std::string GetAudioKey(const proto::MediaTrack& track) {
+  return fmt::format("{} {} {} {} {}", track.codec_name(), track.channel_count(), track.label().language(),
+                     fmt::join(track.label().roles(), ","), track.label().name());
 }
 
 std::vector<RenditionIndex> SortByBitrate(const Presentation& presentation) {
@@ -177,39 +181,77 @@ std::vector<RenditionIndex> SortByBitrate(const Presentation& presentation) {
   return indexes;
 }
 
-// Returns the union of the renditions' keys as indexes in the result of `list_keys`. A key occurs as often as in the
-// rendition that has it most often.
-std::vector<TrackLocation> UniteTracks(const Presentation& presentation, auto list_keys) {
+using TrackLists = std::vector<std::vector<TrackLocation>>;
+
+// Returns the union of `lists` by the result of `get_key`. A key occurs as often as in the list that has it most often.
+std::vector<TrackLocation> UniteTracks(const TrackLists& lists, auto get_key) {
   std::vector<TrackLocation> locations;
   std::set<std::pair<std::string, size_t>> listed_occurrences;
-  for (const RenditionIndex rendition : SortByBitrate(presentation)) {
-    const std::vector<std::string> keys = std::invoke(list_keys, *presentation.renditions[rendition]);
+  for (const auto& list : lists) {
     std::map<std::string, size_t> counts;
-    for (TrackIndex index = 0; index < keys.size(); ++index) {
-      if (listed_occurrences.emplace(keys[index], counts[keys[index]]++).second)
-        locations.push_back({rendition, index});
+    for (const TrackLocation location : list) {
+      const std::string key = get_key(location);
+      if (listed_occurrences.emplace(key, counts[key]++).second) locations.push_back(location);
     }
   }
   return locations;
 }
 
+// Returns the tracks from `first_track` to `get_end(rendition)` of each rendition, from the lowest bitrate up.
+TrackLists ListInterleavedTracks(const Presentation& presentation, TrackIndex first_track, auto get_end) {
+  TrackLists lists;
+  for (const RenditionIndex rendition : SortByBitrate(presentation)) {
+    auto& list = lists.emplace_back();
+    for (TrackIndex track = first_track; track < get_end(*presentation.renditions[rendition]); ++track)
+      list.push_back({rendition, track});
+  }
+  return lists;
+}
+
+// Returns the audio of each export, from the lowest bitrate up. Those whose video is not listed are last.
+TrackLists ListExportedAudio(const Presentation& presentation) {
+  auto exports = presentation.exports;
+  std::ranges::stable_sort(exports, {}, [&](const auto& tracks) {
+    return tracks.empty() || !tracks[0] ? UINT64_MAX : presentation.renditions[*tracks[0]]->mean_bits_per_second;
+  });
+  TrackLists lists;
+  for (const auto& tracks : exports) {
+    auto& list = lists.emplace_back();
+    for (const std::optional<RenditionIndex> index : tracks | std::views::drop(1)) {
+      if (index) list.push_back({*index, 0});
+    }
+  }
+  return lists;
+}
+
 }  // namespace
 
-Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, const std::string& media_description) {
+std::vector<Segment> ConvertSegmentTimes(std::vector<Segment> segments, TimescaleChange change) {
+  for (Segment& segment : segments) {
+    segment.start_ticks = change.ConvertTicks(segment.start_ticks);
+    segment.end_ticks = change.ConvertTicks(segment.end_ticks);
+  }
+  return segments;
+}
+
+Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, const std::string& media_description,
+                                                           std::optional<uint64_t> track_id) {
   auto media = RenditionMedia::Parse(media_description, timeline.unit_count());
   if (!media) return ForwardError(media);
-  Rendition rendition{std::move(timeline), std::move(*media)};
+  Rendition rendition{std::move(timeline), std::move(*media), track_id};
   const std::vector<bool> starts = FindSegmentStarts(rendition.timeline);
   for (TrackIndex track = 0; track < rendition.media->track_count(); ++track) {
     const proto::MediaTrack& media_track = rendition.media->GetTrack(track);
     const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
     const std::vector<bool> track_starts =
-        track == kVideoTrack ? PostponeAfterStillPictures(rendition.timeline, media_track, timescale, starts) : starts;
-    rendition.tracks.push_back(
-        SummarizeSegments(ListSegments(rendition.media->description(), media_track, track_starts), timescale));
+        rendition.IsVideo(track) ? PostponeAfterStillPictures(rendition.timeline, media_track, timescale, starts)
+                                 : starts;
+    std::vector<Segment> segments = ListSegments(rendition.media->description(), media_track, track_starts);
+    if (track_id) SetStoredSizes(media_track, segments);
+    rendition.tracks.push_back(SummarizeSegments(std::move(segments), timescale));
     rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
     rendition.has_revised_segments |= GetExcessPreRoll(media_track, timescale) > 0 ||
-                                      (track == kVideoTrack && HasStillPictures(media_track, timescale));
+                                      (rendition.IsVideo(track) && HasStillPictures(media_track, timescale));
   }
   rendition.segment_checksum = ComputeSegmentChecksum(rendition.tracks);
   std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),
@@ -224,10 +266,51 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
   return std::make_shared<const Rendition>(std::move(rendition));
 }
 
+bool Presentation::AllowsDirectDelivery() const {
+  return std::ranges::none_of(renditions,
+                              [](const auto& rendition) { return rendition && rendition->media->IsTransportStream(); });
+}
+
+TrackName Presentation::GetTrackName(TrackLocation location) const {
+  if (const auto track_id = renditions[location.rendition]->track_id) return StoredTrackName{*track_id};
+  const bool is_converted = location.track == kVideoTrack && ChooseVideoTimescale() != 0;
+  return PackagedTrackName{location.rendition, location.track,
+                           is_converted ? PackagingVersion::kCommonTimescale : PackagingVersion::kSourceTimescale};
+}
+
+std::optional<TrackLocation> Presentation::FindTrack(const TrackName& name) const {
+  const auto* stored = std::get_if<StoredTrackName>(&name);
+  const auto* packaged = std::get_if<PackagedTrackName>(&name);
+  for (RenditionIndex index = 0; index < renditions.size(); ++index) {
+    const Rendition* rendition = renditions[index].get();
+    if (rendition == nullptr) continue;
+    if (stored != nullptr && rendition->track_id == stored->track_id) return TrackLocation{index, 0};
+    if (packaged != nullptr && !rendition->track_id && packaged->rendition == index &&
+        packaged->track < rendition->tracks.size())
+      return TrackLocation{index, packaged->track};
+  }
+  return std::nullopt;
+}
+
+std::optional<TrackLocation> Presentation::FindExportedTrack(uint32_t rendition, uint32_t track) const {
+  if (rendition >= exports.size()) return FindTrack(PackagedTrackName{rendition, track});
+  if (track >= exports[rendition].size() || !exports[rendition][track]) return std::nullopt;
+  return TrackLocation{*exports[rendition][track], 0};
+}
+
+std::string Presentation::GetTrackDirectory(TrackLocation location) const {
+  return fmt::format("tracks/{}/", FormatTrackName(GetTrackName(location)));
+}
+
+std::string Presentation::GetSubtitleDirectory(size_t index) const {
+  if (stored_subtitles.empty()) return fmt::format("subtitles/{}/", index);
+  return fmt::format("tracks/{}/", FormatTrackName(StoredTrackName{stored_subtitles[index].track_id}));
+}
+
 std::vector<RenditionIndex> Presentation::ListRenditions() const {
   std::vector<RenditionIndex> indexes;
   for (RenditionIndex index = 0; index < renditions.size(); ++index) {
-    if (renditions[index]) indexes.push_back(index);
+    if (renditions[index] && renditions[index]->IsVideo(0)) indexes.push_back(index);
   }
   return indexes;
 }
@@ -235,14 +318,32 @@ std::vector<RenditionIndex> Presentation::ListRenditions() const {
 RenditionIndex Presentation::FindLowestRendition() const { return SortByBitrate(*this).front(); }
 
 std::vector<TrackLocation> Presentation::ListAudioTracks() const {
-  std::vector<TrackLocation> locations = UniteTracks(*this, ListAudioKeys);
-  for (TrackLocation& location : locations) location.track += kVideoTrack + 1;
+  const auto get_key = [this](TrackLocation location) {
+    return GetAudioKey(GetMedia(location.rendition).GetTrack(location.track));
+  };
+  if (!renditions[FindLowestRendition()]->track_id) {
+    const auto count_tracks = [](const Rendition& rendition) { return rendition.tracks.size(); };
+    return UniteTracks(ListInterleavedTracks(*this, kVideoTrack + 1, count_tracks), get_key);
+  }
+  const TrackLists exported_audio = ListExportedAudio(*this);
+  const std::vector<TrackLocation> united_audio = UniteTracks(exported_audio, get_key);
+  std::vector<TrackLocation> locations;
+  for (TrackLocation location; location.rendition < renditions.size(); ++location.rendition) {
+    const bool is_added = std::ranges::count(exported_audio | std::views::join, location) == 0;
+    if (!renditions[location.rendition]->IsVideo(0) && (is_added || std::ranges::count(united_audio, location) > 0))
+      locations.push_back(location);
+  }
   return locations;
 }
 
 std::vector<const proto::SubtitleTrack*> Presentation::ListSubtitles() const {
   std::vector<const proto::SubtitleTrack*> tracks;
-  for (const auto& [rendition, track] : UniteTracks(*this, &Rendition::subtitle_digests)) {
+  for (const StoredSubtitles& subtitles : stored_subtitles) tracks.push_back(&subtitles.track);
+  const auto count_subtitles = [](const Rendition& rendition) { return rendition.subtitle_digests.size(); };
+  const auto get_key = [this](TrackLocation location) {
+    return renditions[location.rendition]->subtitle_digests[location.track];
+  };
+  for (const auto& [rendition, track] : UniteTracks(ListInterleavedTracks(*this, 0, count_subtitles), get_key)) {
     tracks.push_back(&GetMedia(rendition).description().subtitles(static_cast<int>(track)));
   }
   return tracks;
@@ -257,8 +358,9 @@ uint32_t Presentation::ChooseVideoTimescale() const {
 
 Duration Presentation::GetMaxSegmentDuration() const {
   Duration duration{};
-  for (const RenditionIndex index : ListRenditions()) {
-    for (const SegmentList& track : renditions[index]->tracks) duration = std::max(duration, track.max_duration);
+  for (const auto& rendition : renditions) {
+    if (!rendition) continue;
+    for (const SegmentList& track : rendition->tracks) duration = std::max(duration, track.max_duration);
   }
   return duration;
 }
@@ -283,7 +385,11 @@ std::map<Duration, Duration> Presentation::ListLongGops() const {
 
 Duration Presentation::GetDuration() const {
   const Rendition& lowest = *renditions[FindLowestRendition()];
-  return std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;
+  Duration duration = std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;
+  for (const auto& rendition : renditions) {
+    if (rendition && !rendition->IsVideo(0)) duration = std::max(duration, rendition->tracks[0].end_time);
+  }
+  return duration;
 }
 
 }  // namespace stripecast

@@ -6,10 +6,17 @@
 
 #include "erasure/timeline.h"
 #include "media/rendition_media.h"
+#include "packaging/track_name.h"
 
 namespace stripecast {
+namespace proto {
+class TitleInfo;
+}  // namespace proto
 
 using RenditionIndex = uint32_t;
+
+// Only still pictures make a listed segment longer.
+constexpr Duration kMaxSegmentDuration = 12s;
 
 // What a player fetches with one request: the fragments of one track in consecutive units.
 struct Segment {
@@ -20,6 +27,8 @@ struct Segment {
   uint64_t size = 0;  // An upper bound.
 };
 
+std::vector<Segment> ConvertSegmentTimes(std::vector<Segment> segments, TimescaleChange change);
+
 struct SegmentList {
   std::vector<Segment> segments;  // The first starts at 0, also if its track starts later, or players would skip ahead.
   Duration end_time{};
@@ -28,12 +37,17 @@ struct SegmentList {
   uint64_t mean_bits_per_second = 0;
 };
 
-// One encode of a title, divided into segments.
+// The units of one replica, divided into segments: an interleaved encode of a title, or a stored video or audio track.
 //
 // A segment is one unit if that is a whole GOP of 1 s or more. Shorter units, and the parts of a GOP of up to 12 s, are
 // joined, because browsers can start decoding only at a segment that starts on a keyframe.
 struct Rendition {
-  static Result<std::shared_ptr<const Rendition>> Create(Timeline timeline, const std::string& media_description);
+  static Result<std::shared_ptr<const Rendition>> Create(Timeline timeline, const std::string& media_description,
+                                                         std::optional<uint64_t> track_id = std::nullopt);
+
+  [[nodiscard]] bool IsVideo(TrackIndex track) const {
+    return track_id ? media->GetMovieTrack(track).is_video() : track == kVideoTrack;
+  }
 
   // Converts a player's time to the timeline's, which also counts pre-roll that an edit list hides.
   [[nodiscard]] Duration ConvertToMediaTime(Duration presentation_time) const {
@@ -45,6 +59,7 @@ struct Rendition {
 
   Timeline timeline;
   std::unique_ptr<const RenditionMedia> media;
+  std::optional<uint64_t> track_id;  // Of a stored track.
   std::vector<SegmentList> tracks;
   Duration time_offset{};
   uint64_t mean_bits_per_second = 0;
@@ -57,12 +72,46 @@ struct Rendition {
 struct TrackLocation {
   RenditionIndex rendition = 0;
   TrackIndex track = 0;
+  auto operator<=>(const TrackLocation&) const = default;
+};
+
+// What a node's manifest states about a stored track of any kind.
+struct StoredTrack {
+  uint64_t track_id = 0;
+  Timeline timeline;
+  std::string media_description;
+  uint64_t length = 0;  // Of all units.
+};
+
+// A stored track whose one unit is the serialized SubtitleTrack.
+struct StoredSubtitles {
+  uint64_t track_id = 0;
+  proto::SubtitleTrack track;  // Without cues.
+  uint64_t length = 0;
 };
 
 // The renditions that a playback may use. Each contributes its video track. An audio or subtitle track that several
 // have is listed once, from the one with the lowest bitrate.
 struct Presentation {
-  // Returns the indexes of the renditions that are not null.
+  static Presentation FromRenditions(std::vector<std::shared_ptr<const Rendition>> renditions) {
+    return {std::move(renditions)};
+  }
+  // `tracks` are those that the playback may use, in the order of their revision. Of `version`, it needs only the
+  // `track_id` of each track and the `export_tracks` of each rendition.
+  static Result<Presentation> FromTracks(std::vector<StoredTrack> tracks, const proto::TitleInfo& version);
+
+  // Returns whether nodes can serve every track's units. MPEG-TS needs a gateway.
+  [[nodiscard]] bool AllowsDirectDelivery() const;
+  [[nodiscard]] TrackName GetTrackName(TrackLocation location) const;
+  // Finds video and audio, also if a playlist has another packaging version or does not list the track.
+  [[nodiscard]] std::optional<TrackLocation> FindTrack(const TrackName& name) const;
+  // Finds the track that URLs name RENDITION/TRACK: one of an interleaved rendition, or of an export.
+  [[nodiscard]] std::optional<TrackLocation> FindExportedTrack(uint32_t rendition, uint32_t track) const;
+  // Both return a path from the playback's directory, with a trailing slash.
+  [[nodiscard]] std::string GetTrackDirectory(TrackLocation location) const;
+  [[nodiscard]] std::string GetSubtitleDirectory(size_t index) const;
+
+  // Returns the indexes of the renditions that are not null and have video.
   [[nodiscard]] std::vector<RenditionIndex> ListRenditions() const;
   [[nodiscard]] RenditionIndex FindLowestRendition() const;
   [[nodiscard]] std::vector<TrackLocation> ListAudioTracks() const;
@@ -76,7 +125,12 @@ struct Presentation {
   // browser that starts in such a segment skips to the next keyframe. Both are presentation times.
   [[nodiscard]] std::map<Duration, Duration> ListLongGops() const;
 
-  std::vector<std::shared_ptr<const Rendition>> renditions;  // Null for a rendition that is not listed; not all are.
+  // For an interleaved version, by rendition: null for one that is not listed; not all are. Otherwise its listed video
+  // and audio tracks.
+  std::vector<std::shared_ptr<const Rendition>> renditions;
+  // Both are empty for an interleaved version. An export has the index in `renditions` of each track that is there.
+  std::vector<std::vector<std::optional<RenditionIndex>>> exports;
+  std::vector<StoredSubtitles> stored_subtitles;
 };
 
 }  // namespace stripecast

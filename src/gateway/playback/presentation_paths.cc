@@ -1,0 +1,172 @@
+// The part of PresentationFiles that resolves the paths of docs/players.md.
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "auth/signed_url.h"
+#include "base/quote.h"
+#include "gateway/playback/presentation_files.h"
+#include "packaging/segmenter/unit_packaging.h"
+#include "packaging/track_attributes.h"
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kPlaylistType = "application/vnd.apple.mpegurl";
+constexpr const char* kCuesType = "text/vtt; charset=utf-8";
+// Bounds the client's text in an error message.
+constexpr size_t kMaxQuotedLength = 100;
+
+const char* GetMediaType(bool is_video) { return is_video ? "video/mp4" : "audio/mp4"; }
+
+FilePlan MakeTextPlan(const char* content_type, std::string_view text) {
+  return {content_type, {Buffer::CopyFrom(AsBytes(text))}};
+}
+
+// Any short range is valid, so that the playlists of another release may list other segments.
+std::optional<Segment> ParseUnitRange(std::string_view stem, const Timeline& timeline,
+                                      std::span<const Segment> segments) {
+  const size_t dash_index = stem.find('-');
+  const auto first = ParseCanonicalNumber(stem.substr(0, dash_index));
+  const auto last = ParseCanonicalNumber(stem.substr(dash_index + 1));
+  if (!first || !last || *first > *last || *last >= timeline.unit_count()) return std::nullopt;
+  const Segment range{static_cast<UnitIndex>(*first), static_cast<UnitIndex>(*last)};
+  const auto listed = std::ranges::lower_bound(segments, range.last_unit, {}, &Segment::last_unit);
+  const bool is_within_listed = listed != segments.end() && listed->first_unit <= range.first_unit;
+  const Duration duration = timeline.GetEndTime(range.last_unit) - timeline.GetStartTime(range.first_unit);
+  return is_within_listed || first == last || duration <= kMaxSegmentDuration ? std::optional(range) : std::nullopt;
+}
+
+// `stem` is a segment's name without its extension.
+std::optional<Segment> FindSegment(std::string_view stem, SegmentNaming naming, const Timeline& timeline,
+                                   std::span<const Segment> segments) {
+  if (naming == SegmentNaming::kNumber)
+    return ParseCanonicalNumber(stem, segments.size() - 1).transform([&](size_t index) { return segments[index]; });
+  if (stem.contains('-')) return ParseUnitRange(stem, timeline, segments);
+  const auto ticks = stem.starts_with('t') ? ParseCanonicalNumber(stem.substr(1), INT64_MAX) : std::nullopt;
+  if (!ticks) return std::nullopt;
+  const auto segment = std::ranges::lower_bound(segments, static_cast<int64_t>(*ticks), {}, &Segment::start_ticks);
+  return segment != segments.end() && std::cmp_equal(segment->start_ticks, *ticks) ? std::optional(*segment)
+                                                                                   : std::nullopt;
+}
+
+// Returns the name of the track at RENDITION/TRACK/.
+std::optional<TrackName> ResolveExportedTrack(const Presentation& presentation, std::string_view rendition_text,
+                                              std::string_view track_text, uint32_t video_timescale) {
+  const auto rendition = ParseCanonicalNumber(rendition_text);
+  const auto track = ParseCanonicalNumber(track_text);
+  const auto location = rendition && track ? presentation.FindExportedTrack(*rendition, *track) : std::nullopt;
+  if (!location) return std::nullopt;
+  TrackName name = presentation.GetTrackName(*location);
+  if (auto* packaged = std::get_if<PackagedTrackName>(&name); packaged != nullptr && packaged->track == kVideoTrack)
+    packaged->version = video_timescale != 0 ? PackagingVersion::kCommonTimescale : PackagingVersion::kSourceTimescale;
+  return name;
+}
+
+// Returns SIZE_MAX if `name` is not that of a subtitle track.
+size_t FindSubtitleIndex(const Presentation& presentation, const TrackName& name) {
+  const auto& tracks = presentation.stored_subtitles;
+  const auto get_name = [](const StoredSubtitles& track) { return TrackName(StoredTrackName{track.track_id}); };
+  const auto track = std::ranges::find(tracks, name, get_name);
+  return track == tracks.end() ? SIZE_MAX : track - tracks.begin();
+}
+
+}  // namespace
+
+Result<FilePlan> PresentationFiles::PlanFile(std::string_view path, uint32_t video_timescale) {
+  if (path == kHlsFileName) return FilePlan{kPlaylistType, GetManifest(path, "")};
+  if (path == kDashFileName) return FilePlan{"application/dash+xml", GetManifest(path, "")};
+  const std::vector<std::string> parts = absl::StrSplit(absl::string_view(path.data(), path.size()), '/');
+  std::optional<FilePlan> plan;
+  if (parts.size() == 3 && parts[0] == "subtitles") {
+    plan = PlanSubtitleFile(ParseCanonicalNumber(parts[1]).value_or(SIZE_MAX), parts[2]);
+  } else if (parts.size() == 3 && parts[0] == "tracks") {
+    const TrackName name = ParseTrackName(parts[1]).value_or(RenditionName());
+    plan = PlanTrackFile(name, parts[2], SegmentNaming::kUnitRange);
+    if (!plan) plan = PlanSubtitleFile(FindSubtitleIndex(presentation_, name), parts[2]);
+  } else if (parts.size() == 3) {
+    const auto name = ResolveExportedTrack(presentation_, parts[0], parts[1], video_timescale);
+    if (name) plan = PlanTrackFile(*name, parts[2], SegmentNaming::kNumber);
+  }
+  if (plan) return std::move(*plan);
+  return MakeError(ErrorCode::kNotFound, "the playback has no file {}", QuoteText(path.substr(0, kMaxQuotedLength)));
+}
+
+std::optional<FilePlan> PresentationFiles::PlanTrackFile(const TrackName& name, std::string_view file_name,
+                                                         SegmentNaming naming) {
+  const std::optional<TrackLocation> location = presentation_.FindTrack(name);
+  if (!location) return std::nullopt;
+  const Rendition& rendition = *presentation_.renditions[location->rendition];
+  if (file_name == "playlist.m3u8") return FilePlan{kPlaylistType, {GetMediaPlaylist(*location, naming)}};
+  if (file_name == "init.mp4") {
+    const auto* packaged = std::get_if<PackagedTrackName>(&name);
+    const Buffer file = GetFile(FormatTrackName(name), [&] {
+      return packaged == nullptr
+                 ? rendition.timeline.init_segment()
+                 : rendition.media->WriteTrackInitSegment(packaged->track, GetVideoTimescale(packaged->version));
+    });
+    return FilePlan{GetMediaType(rendition.IsVideo(location->track)), {file}};
+  }
+  constexpr std::string_view kExtension = ".m4s";
+  if (!file_name.ends_with(kExtension)) return std::nullopt;
+  file_name.remove_suffix(kExtension.size());
+  return FindSegment(file_name, naming, rendition.timeline, *FindSegments(name)).transform([&](const Segment& segment) {
+    return PlanSegment(name, *location, segment.first_unit, segment.last_unit);
+  });
+}
+
+std::optional<FilePlan> PresentationFiles::PlanSubtitleFile(size_t index, std::string_view file_name) {
+  if (index >= subtitles_.size()) return std::nullopt;
+  if (file_name == "playlist.m3u8") return MakeTextPlan(kPlaylistType, WriteSubtitlePlaylist(presentation_));
+  if (file_name != "cues.vtt") return std::nullopt;
+  if (presentation_.stored_subtitles.empty() || files_.contains(presentation_.GetSubtitleDirectory(index)))
+    return FilePlan{kCuesType, {GetSubtitleCues(index)}};
+  return FilePlan{kCuesType, {}, SourceUnits{StoredTrackName{presentation_.stored_subtitles[index].track_id}}};
+}
+
+FilePlan PresentationFiles::PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit,
+                                        UnitIndex last_unit) {
+  const Rendition& rendition = *presentation_.renditions[location.rendition];
+  const bool is_video = rendition.IsVideo(location.track);
+  FilePlan plan{.content_type = GetMediaType(is_video),
+                .units = SourceUnits{name, first_unit, last_unit},
+                .rendition = &rendition,
+                .track = name,
+                .first_unit = first_unit,
+                .is_video = is_video};
+  if (rendition.track_id) return plan;
+  plan.units->source = RenditionName{location.rendition};
+  plan.units->first = FindFirstInputUnit(*rendition.media, location.track, first_unit);
+  for (const RenditionIndex index : presentation_.ListRenditions()) {
+    if (index == location.rendition || HasSameAudio(location, index)) plan.equivalent_renditions.push_back(index);
+  }
+  return plan;
+}
+
+Result<BufferList> PresentationFiles::AssembleFile(const FilePlan& plan, BufferList units) {
+  const TrackName& source = plan.units->source;
+  if (const auto* interleaved = std::get_if<RenditionName>(&source)) {
+    return PackageUnits(presentation_.GetMedia(interleaved->rendition), std::get<PackagedTrackName>(plan.track),
+                        plan.first_unit, units);
+  }
+  if (plan.rendition != nullptr) return units;
+  proto::SubtitleTrack track;
+  if (!track.ParseFromArray(units.front().span().data(), static_cast<int>(units.front().size())))
+    return MakeError(ErrorCode::kDataLoss, "the unit of subtitle track {} is malformed", FormatTrackName(source));
+  const std::string key = presentation_.GetSubtitleDirectory(FindSubtitleIndex(presentation_, source));
+  return BufferList{GetFile(key, [&] { return WriteWebVtt(track); })};
+}
+
+const std::vector<Segment>* PresentationFiles::FindSegments(const TrackName& name) {
+  const std::optional<TrackLocation> location = presentation_.FindTrack(name);
+  if (!location) return nullptr;
+  const std::vector<Segment>& segments = FindTrack(*location)->segments;
+  const auto* packaged = std::get_if<PackagedTrackName>(&name);
+  if (packaged == nullptr || packaged->version != PackagingVersion::kCommonTimescale) return &segments;
+  const auto [entry, is_new] = converted_segments_.try_emplace(name);
+  const uint32_t timescale = presentation_.GetMedia(location->rendition).GetMovieTrack(location->track).timescale;
+  if (is_new) entry->second = ConvertSegmentTimes(segments, {timescale, kCommonVideoTimescale});
+  return &entry->second;
+}
+
+}  // namespace stripecast
