@@ -82,10 +82,11 @@ class NodeImpl final : public Node {
     storage_service_ = StorageService::Start(
         {GetContext(), runtime_.loop, *membership_, directory_, marker_log_, *store_, *data_path_});
     viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
-    if (unit_listener_) unit_service_ = UnitService::Create(viewer_service_->context());
+    unit_service_ = UnitService::Create(viewer_service_->context(), marker_log_);
     membership_->Start([this] {
       proto::NodeStatus status;
       *status.mutable_delivery() = viewer_service_->GetStatus();
+      unit_service_->AddToStatus(*status.mutable_delivery());
       *status.mutable_storage() = storage_service_->GetStatus();
       *status.mutable_cpu() = cpu_monitor_->UpdateStatus(status, runtime_.loop.Now());
       // A slot is not rebuilt until it also has the positions.

@@ -3,7 +3,6 @@
 import http.client
 import ssl
 from typing import Any
-from urllib.parse import urlsplit
 
 from tests.support.local_cluster import LocalCluster, Response
 
@@ -18,13 +17,24 @@ class UnitClient:
             node["slot"]: node for node in cluster.get_status()["nodes"] if node["group"] == 0
         }
         self._connections = {
-            slot: http.client.HTTPSConnection(urlsplit(node["public_url"]).netloc, timeout=60, context=context)
+            slot: http.client.HTTPSConnection(
+                cluster.read_config(node["name"])["unit_listen"], timeout=60, context=context
+            )
             for slot, node in self.nodes.items()
         }
 
-    def send_request(self, slot: int, target: str, method: str = "GET", byte_range: str | None = None) -> Response:
+    def send_request(
+        self,
+        slot: int,
+        target: str,
+        method: str = "GET",
+        byte_range: str | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> Response:
         connection = self._connections[slot]
-        connection.request(method, target, headers={"Range": f"bytes={byte_range}"} if byte_range else {})
+        connection.request(
+            method, target, headers=({"Range": f"bytes={byte_range}"} if byte_range else {}) | (headers or {})
+        )
         response = connection.getresponse()
         assert not response.will_close
         return Response(response.status, response.headers, response.read())

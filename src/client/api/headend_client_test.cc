@@ -87,7 +87,7 @@ TEST_F(HeadendClientTest, RepeatsAnUnansweredResumeOnAnotherHeadendAndAcceptsEit
   for (FakeHeadend* headend : {&first_, &second_}) {
     headend->api.AddRoute("POST",
                           {"/v1/streams/{id}/resume",
-                           {"client_id", "sequence", "viewer_epoch", "is_adaptive", "has_separate_audio",
+                           {"client_id", "sequence", "viewer_epoch", "is_adaptive", "delivery", "has_separate_audio",
                             "needs_any_two_renditions", "age_ms"}},
                           Role::kIngest, [headend](const ApiCall& call) { headend->calls.push_back(call); });
   }

@@ -78,6 +78,7 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
           .body = {{"viewer_epoch", viewer_epoch},
                    {"age_ms", 0},
                    {"is_adaptive", adaptivity.is_adaptive},
+                   {"delivery", adaptivity.is_direct ? "direct" : "push"},
                    {"has_separate_audio", adaptivity.has_separate_audio},
                    {"needs_any_two_renditions", adaptivity.needs_any_two_renditions}},
           .attempt_timeout = kResumeAttemptTimeout};
@@ -104,6 +105,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_idempotency_key(request.idempotency_key);
   message.set_has_prefix_xor(request.has_prefix_xor);
   message.set_is_adaptive(request.adaptivity.is_adaptive);
+  if (request.adaptivity.is_direct) message.set_delivery(proto::Ticket::DIRECT);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_,

@@ -20,6 +20,7 @@ struct Adaptivity {
   bool is_adaptive = false;
   bool has_separate_audio = false;
   bool needs_any_two_renditions = false;
+  bool is_direct = false;  // Requests the delivery DIRECT. The grant's ticket states whether it has that.
 };
 
 struct AdmissionRequest {

@@ -45,7 +45,9 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
-  viewer.set_delivery(request.is_adaptive() ? proto::Ticket::GATEWAY : proto::Ticket::PUSH);
+  if (request.delivery() > proto::Ticket::DIRECT)
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"delivery\" must be push, gateway or direct");
+  viewer.set_delivery(request.is_adaptive() && !IsAdaptive(request) ? proto::Ticket::GATEWAY : request.delivery());
   viewer.set_audio(GetAudioReservation(request));
   return viewer;
 }
@@ -82,7 +84,7 @@ Result<Operation::Admit> MakeAdmission(const CatalogView& catalog, const proto::
   admit.set_title_id((*title)->title_id());
   admit.set_title_version(version->version());
   admit.set_rendition(request.rendition());
-  admit.set_has_prefix_xor(request.has_prefix_xor());
+  admit.set_has_prefix_xor(request.has_prefix_xor() && request.delivery() != proto::Ticket::DIRECT);
   admit.set_position_us(FromSeconds(request.start_s()).count());
   return admit;
 }
@@ -93,7 +95,8 @@ Json DescribeGroup(const proto::GroupConfig& config) {
   group["group"] = config.group();
   group["version"] = config.version();
   Json& slots = group["slots"];
-  for (const auto& slot : config.slots()) slots.emplace_back()["viewer_address"] = slot.viewer_address();
+  for (const auto& slot : config.slots())
+    slots.push_back({{"viewer_address", slot.viewer_address()}, {"public_url", slot.public_url()}});
   return group;
 }
 
@@ -151,6 +154,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
     return MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title");
   }
   if (!IsAdaptive(ticket)) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
+  if (ticket.delivery() == proto::Ticket::DIRECT && !view->HasPublicUrls()) ticket.set_delivery(proto::Ticket::GATEWAY);
   ticket.set_expiry_unix_s((context.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
   const proto::TitleInfo& version =
       *FindVersion(*context.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
@@ -159,6 +163,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   grant.set_stream_id(ticket.stream_id());
   grant.set_resume_epoch(ticket.resume_epoch());
   grant.set_ticket(SignTicket(keys, ticket));
+  grant.set_delivery(ticket.delivery());
   grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
   const StripeMap map{GetErasureScheme(view->config), ticket.seed(), rendition->unit_count()};
   grant.set_deferrable_slots(EstimateDeferrableSlots(map, record.position_us(), rendition->duration_us()));

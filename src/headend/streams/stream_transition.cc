@@ -23,6 +23,7 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
   record.mutable_ticket()->set_delivery(request.delivery());
+  if (request.delivery() == proto::Ticket::DIRECT) record.mutable_ticket()->clear_has_prefix_xor();
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
   viewer.set_audio(request.audio());
@@ -50,7 +51,7 @@ class GrantDecision {
     if (request.request_id() != 0 && request.request_id() == viewer_.admission_id()) return Repeat("admission_id");
 
     const bool has_rendition = IsAdaptive(request) ? IsAdaptive(ticket_) : admit.rendition() == ticket_.rendition();
-    ChooseReservation(/*needs_other=*/!has_rendition);
+    ChooseReservation(/*needs_other=*/!has_rendition || LosesPrefixXor(request));
     const bool is_same_viewer =
         IsTicketCurrent() && request.delivery() == ticket_.delivery() && request.link_id() == ticket_.link_id();
     if (is_same_viewer && record_.sequence() == 0) return Grant(Succession::kSameTicket);
@@ -73,8 +74,9 @@ class GrantDecision {
                        "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatStreamId(),
                        record_.viewer_epoch(), resume.viewer_epoch());
     }
-    ChooseReservation(/*needs_other=*/request.audio() == proto::StreamViewer::ANY_RENDITION &&
-                      viewer_.audio() != proto::StreamViewer::ANY_RENDITION);
+    ChooseReservation(/*needs_other=*/LosesPrefixXor(request) ||
+                      (request.audio() == proto::StreamViewer::ANY_RENDITION &&
+                       viewer_.audio() != proto::StreamViewer::ANY_RENDITION));
     viewer_.set_resume_id(request.request_id());
     return StartViewer(request);
   }
@@ -111,6 +113,11 @@ class GrantDecision {
 
  private:
   [[nodiscard]] std::string FormatStreamId() const { return FormatId(GetStreamId(record_)); }
+
+  // A loader holds no XOR of earlier units, so its reconstructions cost more than such a ticket has reserved.
+  [[nodiscard]] bool LosesPrefixXor(const proto::ViewerRequest& request) const {
+    return request.delivery() == proto::Ticket::DIRECT && ticket_.has_prefix_xor();
+  }
 
   [[nodiscard]] Result<> CheckAccess(const proto::ViewerRequest& request) const {
     if (auto checked = CheckViewerEpoch(record_, ticket_.resume_epoch()); !checked) return checked;

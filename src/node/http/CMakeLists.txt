@@ -1,1 +1,1 @@
-stripecast_add_library(node_http DEPENDS stripecast_node_push Boost::url)
+stripecast_add_library(node_http DEPENDS stripecast_node_push stripecast_packaging Boost::url)

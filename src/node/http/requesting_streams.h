@@ -26,6 +26,8 @@ class RequestingStreams {
   // as its sessions could have pushes.
   Result<Lease> BeginRequest(const proto::Ticket& ticket);
 
+  [[nodiscard]] size_t stream_count() const { return streams_.size(); }
+
  private:
   struct Stream {
     AttachmentId attachment_id{};

@@ -2,9 +2,14 @@
 
 #include "auth/credentials.h"
 #include "auth/ticket_renditions.h"
+#include "auth/track_mask.h"
+#include "packaging/segmenter/unit_packaging.h"
 
 namespace stripecast {
 namespace {
+
+// Packaged audio takes little of the link, but needs the read or the chain of its whole unit unless a cache has that.
+constexpr double kPackagedAudioCostShare = 0.5;
 
 // A failure to get the data is final only if the store knows the data to be lost.
 Error ClassifyDataError(const Error& error, bool is_lost) {
@@ -15,14 +20,17 @@ Error ClassifyDataError(const Error& error, bool is_lost) {
 
 class UnitExchange::Delivery final : public UnitDelivery {
  public:
-  Delivery(UnitExchange& exchange, const Stream& stream, const UnitPlan& plan)
+  Delivery(UnitExchange& exchange, const Stream& stream, const UnitPlan& plan, size_t end_offset)
       : UnitDelivery(stream, exchange.request_.unit, plan, exchange.urgency_.GetPriority(exchange.loop_.Now()),
-                     exchange.range_.end),
+                     end_offset),
         exchange_(exchange) {}
 
  private:
   [[nodiscard]] uint32_t GetMirrorLevel() const override {
-    return exchange_.context_.store.GetMirrorLevel(ReplicaId{exchange_.ticket_.replica_id()});
+    return exchange_.context_.store.GetMirrorLevel(exchange_.replica_id_);
+  }
+  std::optional<Payload> ConvertData(Payload payload) override {
+    return exchange_.media_ ? exchange_.PackageUnit(payload.data) : payload;
   }
   void SendSlice(Buffer slice) override { exchange_.SendSlice(std::move(slice)); }
   void SendFailure(const Error& error, bool is_lost) override { exchange_.Fail(ClassifyDataError(error, is_lost)); }
@@ -32,7 +40,7 @@ class UnitExchange::Delivery final : public UnitDelivery {
 
 UnitExchange::UnitExchange(const Peer& peer, UnitRequest request, bool is_head_request)
     : peer_(peer),
-      context_(peer.context),
+      context_(peer.context.delivery),
       loop_(context_.node.runtime.loop),
       request_(std::move(request)),
       is_head_request_(is_head_request),
@@ -52,22 +60,53 @@ void UnitExchange::Start() {
 Result<> UnitExchange::Authorize() {
   auto ticket = VerifyTicket(context_.node.keys, request_.ticket, loop_.GetWallTime());
   if (!ticket) return ForwardError(ticket);
-  auto selected = SelectRendition(*ticket, request_.rendition);
-  if (!selected)
-    return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {}", request_.rendition);
   signed_ticket_ = std::move(*ticket);
-  ticket_ = std::move(*selected);
+  if (peer_.requester == Requester::kPlayer ? signed_ticket_.delivery() != proto::Ticket::DIRECT
+                                            : !IsAdaptive(signed_ticket_)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the ticket has the delivery {}; admit the stream with \"delivery\": \"direct\"",
+                     proto::Ticket::Delivery_Name(signed_ticket_.delivery()));
+  }
+  if (auto selected = SelectReplica(); !selected) return selected;
   if (auto checked = CheckAccess(); !checked) return checked;
 
   // All tickets of a stream may be valid at once, so they share one budget, under an epoch that no ticket has.
   const TimePoint now = urgency_.arrival_time;
   const auto budget = context_.session_budgets.GetBudget({StreamId{ticket_.stream_id()}, 0, 0}, now);
   if (auto charged = budget->ChargeMessage(now); !charged) return charged;
-  auto lease = peer_.streams.BeginRequest(ticket_);
+  auto lease = peer_.context.streams.BeginRequest(ticket_);
   if (!lease) return ForwardError(lease);
   lease_ = std::move(*lease);
   urgency_.admission_time = ticket_.admission_unix_us();
   if (!request_.deadline && !is_head_request_) urgency_.demotion_end_time = now + budget->ChargeSeek(now);
+  return {};
+}
+
+Result<> UnitExchange::SelectReplica() {
+  if (HasTracks(signed_ticket_)) {
+    ticket_ = signed_ticket_;
+    const auto track = peer_.context.tracks.FindTrack(ticket_, request_.track);
+    if (!track) {
+      // The loss of the slot explains a missing marker, and a fence explains a deleted copy.
+      const Result<> checked = CheckAccess();
+      return std::unexpected(checked ? track.error() : checked.error());
+    }
+    replica_id_ = track->replica;
+    is_video_ = track->is_video;
+    return {};
+  }
+  std::optional<proto::Ticket> selected;
+  if (const auto* name = std::get_if<RenditionName>(&request_.track))
+    selected = SelectRendition(signed_ticket_, name->rendition);
+  if (const auto* name = std::get_if<PackagedTrackName>(&request_.track)) {
+    selected = SelectRendition(signed_ticket_, name->rendition);
+    is_video_ = name->track == kVideoTrack;
+  }
+  if (!selected)
+    return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover track {}",
+                     FormatTrackName(request_.track));
+  ticket_ = std::move(*selected);
+  replica_id_ = ReplicaId{ticket_.replica_id()};
   return {};
 }
 
@@ -81,7 +120,7 @@ Result<> UnitExchange::CheckAccess() const {
 }
 
 void UnitExchange::LoadReplica() {
-  const ReplicaId id{ticket_.replica_id()};
+  const ReplicaId id = replica_id_;
   context_.store.LoadReplica(id, lifetime_.Bind([this, id](const Result<ReplicaHandle>& replica) {
     if (!replica) {
       const Error& error = replica.error();
@@ -96,37 +135,97 @@ Result<> UnitExchange::StartDelivery(const ReplicaHandle& replica) {
   if (auto checked = CheckAccess(); !checked) return checked;
   auto plan = PlanUnit(*replica);
   if (!plan) return ForwardError(plan);
-  unit_length_ = replica->manifest.unit_lengths[request_.unit];
-  const auto range = request_.range.value_or(RangeHeader{.first = 0}).Resolve(unit_length_);
-  if (!range) {
-    Complete();
-    peer_.responder.SendError(
-        {ErrorCode::kInvalidArgument,
-         fmt::format("the Range selects none of the {} bytes of unit {}", unit_length_, request_.unit)},
-        416, {{"content-range", fmt::format("bytes */{}", unit_length_)}});
-    return {};
-  }
-  range_ = *range;
-  if (is_head_request_) {
+  if (auto loaded = LoadPackager(replica); !loaded) return loaded;
+  const Manifest& manifest = replica->manifest;
+  head_.entity_tag = fmt::format("\"{:016x}{}\"", manifest.unit_checksums[request_.unit],
+                                 media_ ? "-" + FormatTrackName(request_.track) : "");
+  if (request_.range_condition.value_or(head_.entity_tag) != head_.entity_tag) request_.range.reset();
+  // The length of a packaged unit is known only after its read.
+  std::optional<UnitByteRange> range =
+      media_ ? UnitByteRange{0, SIZE_MAX} : ResolveRange(manifest.unit_lengths[request_.unit]);
+  if (!range) return {};
+  if (is_head_request_ && !media_) {
     SendSlice({});
     return {};
   }
 
   context_.positions.RecordUse(lease_.attachment_id, signed_ticket_);
+  RecordRequest(replica);
   // Admission has reserved a reconstruction only at the planned sender.
-  if (plan->sender != own_slot_) urgency_.demotion_end_time = TimePoint::max();
-  plan->offset = range_.begin;
-  peer_.flow.SetCongestedRate(replica->bytes_per_second);
-  delivery_ = std::make_unique<Delivery>(*this, stream_.emplace(context_, ticket_, replica, peer_.flow), *plan);
+  if (plan->sender != own_slot_ || is_head_request_) urgency_.demotion_end_time = TimePoint::max();
+  plan->offset = range->begin;
+  if (is_video_ && peer_.requester == Requester::kPlayer) peer_.flow.SetCongestedRate(replica->bytes_per_second);
+  stream_.emplace(context_, ticket_, replica, peer_.flow, media_ && !is_video_ ? kPackagedAudioCostShare : 1);
+  delivery_ = std::make_unique<Delivery>(*this, *stream_, *plan, range->end);
   Update();
   return {};
+}
+
+Result<> UnitExchange::LoadPackager(const ReplicaHandle& replica) {
+  const auto* name = std::get_if<PackagedTrackName>(&request_.track);
+  if (name == nullptr) return {};
+  auto media = peer_.context.tracker.GetMedia(replica);
+  if (!media) return std::unexpected(Error{ErrorCode::kNotFound, media.error().message});
+  if ((*media)->IsTransportStream())
+    return MakeError(ErrorCode::kNotFound, "rendition {} is MPEG-TS, whose tracks only a gateway serves",
+                     name->rendition);
+  if (name->track >= (*media)->track_count()) {
+    return MakeError(ErrorCode::kNotFound, "there is no track {}: rendition {} has {} tracks", name->track,
+                     name->rendition, (*media)->track_count());
+  }
+  media_ = std::move(*media);
+  return {};
+}
+
+void UnitExchange::RecordRequest(const ReplicaHandle& replica) {
+  const RequestTracker::Decision decision =
+      peer_.context.tracker.RecordRequest({.ticket = ticket_,
+                                           .replica = replica,
+                                           .unit = request_.unit,
+                                           .is_video = is_video_,
+                                           .deadline = request_.deadline,
+                                           .is_from_player = peer_.requester == Requester::kPlayer});
+  if (request_.deadline && decision.min_arrival_time != TimePoint::max()) {
+    urgency_.min_deadline = decision.min_arrival_time + kMinRequestDeadline;
+  } else {
+    urgency_.demotion_end_time = std::max(urgency_.demotion_end_time, decision.min_arrival_time);
+  }
+  head_.start_delay = decision.start_delay;
+  if (decision.new_phase) context_.positions.RecordPhase(lease_.attachment_id, *decision.new_phase);
+}
+
+std::optional<UnitByteRange> UnitExchange::ResolveRange(size_t unit_length) {
+  head_.unit_length = unit_length;
+  if (!request_.range) return UnitByteRange{0, unit_length};
+  head_.range = request_.range->Resolve(unit_length);
+  if (head_.range) return head_.range;
+  Complete();
+  peer_.responder.RejectRange(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("the Range selects none of the {} bytes of unit {}", unit_length, request_.unit)},
+      unit_length);
+  return std::nullopt;
+}
+
+std::optional<UnitDelivery::Payload> UnitExchange::PackageUnit(const Buffer& data) {
+  if (state_ == State::kEnded) return std::nullopt;
+  const auto parts = PackageMp4Unit(*media_, std::get<PackagedTrackName>(request_.track), request_.unit, data);
+  if (!parts) {
+    Fail({ErrorCode::kInternal, parts.error().message});
+    return std::nullopt;
+  }
+  Buffer packaged = Buffer::Concatenate(*parts);
+  const std::optional<UnitByteRange> range = ResolveRange(packaged.size());
+  if (range && is_head_request_) SendSlice({});
+  if (!range || is_head_request_) return std::nullopt;
+  return UnitDelivery::Payload{std::move(packaged), range->begin, range->end};
 }
 
 Result<UnitPlan> UnitExchange::PlanUnit(const ReplicaLayout& replica) const {
   const UnitIndex unit = request_.unit;
   if (unit >= replica.map.unit_count) {
-    return MakeError(ErrorCode::kNotFound, "there is no unit {}: rendition {} has {} units", unit, request_.rendition,
-                     replica.map.unit_count);
+    return MakeError(ErrorCode::kNotFound, "there is no unit {}: track {} has {} units", unit,
+                     FormatTrackName(request_.track), replica.map.unit_count);
   }
   const ErasureScheme scheme = replica.map.scheme;
   if (request_.avoided_slots > scheme.GetAllSlots() || !scheme.CanTolerate(request_.avoided_slots)) {
@@ -157,17 +256,12 @@ void UnitExchange::Update() {
 void UnitExchange::SendSlice(Buffer slice) {
   if (state_ == State::kEnded) return;
   if (const auto checked = CheckAccess(); !checked) return Fail(checked.error());
-  if (std::exchange(state_, State::kSending) == State::kPreparing) {
-    StringMap headers;
-    if (request_.range)
-      headers["content-range"] = fmt::format("bytes {}-{}/{}", range_.begin, range_.end - 1, unit_length_);
-    peer_.responder.StartUnit(request_.range ? 206 : 200, std::move(headers), range_.end - range_.begin);
-  }
-  peer_.responder.session().SendBodyPart(std::move(slice));
+  if (std::exchange(state_, State::kSending) == State::kPreparing) peer_.responder.StartUnit(head_);
+  peer_.responder.SendSlice(std::move(slice));
 }
 
 void UnitExchange::Fail(const Error& error) {
-  if (state_ == State::kSending) peer_.responder.session().Abort();
+  if (state_ == State::kSending) peer_.responder.Abort(error);
   if (state_ == State::kPreparing) peer_.responder.SendError(error);
   Complete();
 }

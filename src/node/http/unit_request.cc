@@ -13,9 +13,6 @@
 namespace stripecast {
 namespace {
 
-// The least time that a pushed unit has from its release to its playback. Nodes take a deadline that they cannot meet
-// for an overload, and then refuse and shed other streams, so no request gets an earlier one.
-constexpr Duration kMinDeadline = 3s;
 // Bounds the client's text in an error message.
 constexpr size_t kMaxQuotedLength = 64;
 
@@ -71,14 +68,22 @@ std::optional<UnitByteRange> RangeHeader::Resolve(size_t length) const {
 }
 
 Result<UnitRequest> UnitRequest::Parse(std::string_view target, std::string_view range_header) {
-  const auto url = boost::urls::parse_origin_form(target);
+  // A proxy may send the absolute form (RFC 9112, section 3.2.2).
+  const auto url =
+      target.starts_with('/') ? boost::urls::parse_origin_form(target) : boost::urls::parse_absolute_uri(target);
   if (!url) return MakeError(ErrorCode::kInvalidArgument, "the request target is not a percent-encoded path");
   if (url->segments().size() != 4 || url->segments().front() != "units") {
     return MakeError(ErrorCode::kNotFound, "this port serves only /units/TICKET/TRACK/UNIT");
   }
   std::vector<std::string> segments(url->segments().begin(), url->segments().end());
   UnitRequest request{.ticket = std::move(segments[1])};
-  if (const auto parsed = ParseInteger("TRACK", segments[2], request.rendition); !parsed) return ForwardError(parsed);
+  const std::optional<TrackName> track = ParseTrackName(segments[2]);
+  if (!track) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid TRACK {}: expected a track id, RENDITION.TRACK.VERSION or RENDITION",
+                     QuoteText(segments[2].substr(0, kMaxQuotedLength)));
+  }
+  request.track = *track;
   if (const auto parsed = ParseInteger("UNIT", segments[3], request.unit); !parsed) return ForwardError(parsed);
   if (const auto parsed = ParseQuery(*url, request); !parsed) return ForwardError(parsed);
   const auto range = ParseRangeHeader(range_header);
@@ -91,7 +96,8 @@ Priority RequestUrgency::GetPriority(TimePoint now) const {
   if (now < demotion_end_time || (deadline && arrival_time + *deadline - now > kViewerBuffer))
     return {WorkClass::kExcess, now, admission_time};
   if (!deadline) return {WorkClass::kStartup, arrival_time, admission_time};
-  return {WorkClass::kScheduled, arrival_time + std::max(*deadline, kMinDeadline), admission_time};
+  return {WorkClass::kScheduled, std::max(arrival_time + std::max(*deadline, kMinRequestDeadline), min_deadline),
+          admission_time};
 }
 
 }  // namespace stripecast

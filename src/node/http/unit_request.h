@@ -7,8 +7,13 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "node/scheduling/priority.h"
+#include "packaging/track_name.h"
 
 namespace stripecast {
+
+// The least time that a pushed unit has from its release to its playback. Nodes take a deadline that they cannot meet
+// for an overload, and then refuse and shed other streams, so no request gets an earlier one.
+constexpr Duration kMinRequestDeadline = 3s;
 
 // The bytes [begin, end) of a unit.
 struct UnitByteRange {
@@ -33,11 +38,12 @@ struct UnitRequest {
   static Result<UnitRequest> Parse(std::string_view target, std::string_view range_header);
 
   std::string ticket;
-  uint32_t rendition = 0;
+  TrackName track;  // With a ticket of tracks, a RenditionName is an index in TitleInfo.tracks.
   UnitIndex unit = 0;
   std::optional<Duration> deadline;  // From the request's arrival. A start or a seek has none.
   uint32_t avoided_slots = 0;
   std::optional<RangeHeader> range;
+  std::optional<std::string> range_condition;  // The If-Range header.
 };
 
 // What a request's priority depends on, apart from the stream's budget.
@@ -50,6 +56,7 @@ struct RequestUrgency {
   std::optional<Duration> deadline;
   TimePoint demotion_end_time;  // Until then, the request gets only spare capacity.
   AdmissionTime admission_time = 0;
+  TimePoint min_deadline;
 };
 
 }  // namespace stripecast

@@ -15,12 +15,22 @@ TEST(UnitRequestTest, ParsesEveryPartAndIgnoresOtherParameters) {
   const UnitRequest request =
       UnitRequest::Parse("/units/1.a-b_%43.d/2/37?CMCD=x&deadline_ms=4000&avoid=32", "").value();
   EXPECT_EQ(request.ticket, "1.a-b_C.d");
-  EXPECT_EQ(request.rendition, 2);
+  EXPECT_EQ(request.track, TrackName(RenditionName{2}));
   EXPECT_EQ(request.unit, 37);
   EXPECT_EQ(request.deadline, 4s);
   EXPECT_EQ(request.avoided_slots, 32);
   EXPECT_FALSE(request.range);
   EXPECT_FALSE(UnitRequest::Parse("/units/t/0/0?deadline_ms=&avoid=", "").value().deadline);
+}
+
+TEST(UnitRequestTest, AcceptsAnAbsoluteTargetAndEveryKindOfTrack) {
+  EXPECT_EQ(UnitRequest::Parse("https://node:7413/units/t/0000000000000010/3?avoid=2", "").value().track,
+            TrackName(StoredTrackName{16}));
+  EXPECT_EQ(UnitRequest::Parse("/units/t/2.0.2/3", "").value().track,
+            TrackName(PackagedTrackName{2, 0, PackagingVersion::kCommonTimescale}));
+  for (const char* track : {"2.1.2", "2.0.0", "2.0.3", "2.0", "02", "2.00.1", "000000000000000A", "2.0.1.1"})
+    EXPECT_EQ(UnitRequest::Parse(fmt::format("/units/t/{}/0", track), "").error().code, ErrorCode::kInvalidArgument)
+        << track;
 }
 
 TEST(UnitRequestTest, RejectsOtherPathsAndMalformedValues) {

@@ -1,36 +1,30 @@
 #pragma once
 
-#include "io/http/http_session.h"
-#include "node/push/delivery_context.h"
+#include "base/buffer.h"
+#include "node/http/unit_request.h"
 
 namespace stripecast {
 
-// Writes the responses of one connection of the unit listener, and charges the link for all but their media.
-// Not thread-safe.
+// Frames the answer to one unit request for a transport. The answer is one error, or StartUnit and then the slices,
+// which Abort may end early. No call may destroy the exchange.
 class UnitResponder {
  public:
-  // The referents must outlive the responder.
-  UnitResponder(const DeliveryContext& context, HttpSession& session);
+  struct UnitHead {
+    size_t unit_length = 0;
+    std::optional<UnitByteRange> range;  // Without it, the slices are the whole unit.
+    std::string entity_tag;              // The same at every node.
+    Duration start_delay{};              // See RequestTracker::Decision.
+  };
 
-  // The scheduler does not pace a response without media, so one connection gets at most one in kMinReplyInterval.
-  void SendReply(HttpResponse response);
-  // `status` replaces that of the error's code, unless it is 0.
-  void SendError(const Error& error, unsigned status = 0, const StringMap& headers = {});
-  // Follow it with HttpSession::SendBodyPart.
-  void StartUnit(unsigned status, StringMap headers, size_t content_length);
+  virtual ~UnitResponder() = default;
 
-  [[nodiscard]] HttpSession& session() const { return session_; }
-
- private:
-  static constexpr Duration kMinReplyInterval = 10ms;
-
-  void AddCommonHeaders(StringMap& headers) const;
-
-  const DeliveryContext& context_;
-  HttpSession& session_;
-  TimePoint reply_time_;
-  HttpResponse pending_reply_;
-  std::unique_ptr<Timer> reply_timer_;
+  virtual void SendError(const Error& error) = 0;
+  // The request's range selects no byte of the unit.
+  virtual void RejectRange(const Error& error, size_t /*unit_length*/) { SendError(error); }
+  virtual void StartUnit(const UnitHead& head) = 0;
+  // The answer to a HEAD request has one empty slice.
+  virtual void SendSlice(Buffer slice) = 0;
+  virtual void Abort(const Error& error) = 0;
 };
 
 }  // namespace stripecast

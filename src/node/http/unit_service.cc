@@ -2,6 +2,7 @@
 
 #include "auth/credentials.h"
 #include "io/http/http_session_table.h"
+#include "node/http/http_unit_responder.h"
 #include "node/http/unit_exchange.h"
 #include "node/push/viewer_service.h"
 
@@ -15,23 +16,27 @@ constexpr HttpSessionTable::Limits kConnectionLimits{.max_connection_count = 2 *
 
 Result<UnitRequest> ParseRequest(const HttpRequest& request) {
   const auto range = request.headers.find("range");
-  return UnitRequest::Parse(request.target, range == request.headers.end() ? std::string_view() : range->second);
+  auto parsed = UnitRequest::Parse(request.target, range == request.headers.end() ? std::string_view() : range->second);
+  if (const auto condition = request.headers.find("if-range"); parsed && condition != request.headers.end())
+    parsed->range_condition = condition->second;
+  return parsed;
 }
 
 // One connection. Its flow lasts across requests, so the send window keeps the measured rate.
 class UnitHandler final : public HttpSession::Handler {
  public:
-  UnitHandler(const DeliveryContext& context, RequestingStreams& streams, HttpSession& session)
-      : responder_(context, session),
-        flow_(context.data_path.egress(), session, /*is_peer=*/false),
-        peer_{context, streams, responder_, flow_} {
+  UnitHandler(RequestContext& context, HttpUnitResponder::Metrics& metrics, HttpSession& session)
+      : session_(session),
+        responder_(context.delivery, metrics, session),
+        flow_(context.delivery.data_path.egress(), session, /*is_peer=*/false),
+        peer_{context, UnitExchange::Requester::kPlayer, responder_, flow_} {
     flow_.SetDelayHandler([this] {
       if (exchange_) exchange_->Update();
     });
   }
 
   std::optional<ClientKey> Authenticate(const HttpRequest& request) override {
-    const NodeContext& node = peer_.context.node;
+    const NodeContext& node = peer_.context.delivery.node;
     const auto parsed = ParseRequest(request);
     if (!parsed) return std::nullopt;
     const auto ticket = VerifyTicket(node.keys, parsed->ticket, node.runtime.loop.GetWallTime());
@@ -47,22 +52,23 @@ class UnitHandler final : public HttpSession::Handler {
                                                {"access-control-max-age", "86400"}}});
     }
     if (request.method != "GET" && request.method != "HEAD") {
-      return responder_.SendError({ErrorCode::kInvalidArgument, "this port allows only GET, HEAD and OPTIONS"}, 405,
-                                  {{"allow", "GET, HEAD, OPTIONS"}});
+      return responder_.SendErrorAs(405, {ErrorCode::kInvalidArgument, "this port allows only GET, HEAD and OPTIONS"},
+                                    {{"allow", "GET, HEAD, OPTIONS"}});
     }
     auto parsed = ParseRequest(request);
     if (!parsed) return responder_.SendError(parsed.error());
     exchange_.emplace(peer_, std::move(*parsed), request.method == "HEAD").Start();
   }
 
-  void OnInputEnded() override { responder_.session().Abort(); }
+  void OnInputEnded() override { session_.Abort(); }
 
   void OnResponseSent() override {
     if (exchange_) exchange_->Complete();
   }
 
  private:
-  UnitResponder responder_;
+  HttpSession& session_;
+  HttpUnitResponder responder_;
   EgressScheduler::Flow flow_;
   UnitExchange::Peer peer_;
   std::optional<UnitExchange> exchange_;
@@ -70,25 +76,39 @@ class UnitHandler final : public HttpSession::Handler {
 
 class UnitServiceImpl final : public UnitService {
  public:
-  explicit UnitServiceImpl(const DeliveryContext& context)
-      : streams_(context.node.runtime.loop, context.positions),
-        sessions_(context.node.runtime.loop, kConnectionLimits, [this, &context](HttpSession& session) {
-          return std::make_unique<UnitHandler>(context, streams_, session);
-        }) {}
+  UnitServiceImpl(const DeliveryContext& context, const MarkerLog& markers)
+      : context_(context, markers),
+        metrics_(context.node.runtime.metrics),
+        stream_count_(GetGauge(context.node.runtime.metrics, "requesting_streams",
+                               "Streams that have just requested units from this node.")),
+        sessions_(context.node.runtime.loop, kConnectionLimits,
+                  [this](HttpSession& session) { return std::make_unique<UnitHandler>(context_, metrics_, session); }) {
+  }
+
+  void AddToStatus(proto::DeliveryStatus& status) override {
+    status.set_requesting_stream_count(context_.streams.stream_count());
+    stream_count_.Set(status.requesting_stream_count());
+    // The two peaks may be in different periods, so their sum is an upper bound.
+    status.set_excess_mbit(status.excess_mbit() + (8e-6 * context_.tracker.ForecastExcessRate()));
+  }
+
+  RequestContext& GetRequestContext() override { return context_; }
 
   void AddConnection(std::unique_ptr<Connection> connection) override {
     sessions_.AddConnection(std::move(connection));
   }
 
  private:
-  RequestingStreams streams_;
+  RequestContext context_;
+  HttpUnitResponder::Metrics metrics_;
+  prometheus::Gauge& stream_count_;
   HttpSessionTable sessions_;
 };
 
 }  // namespace
 
-std::unique_ptr<UnitService> UnitService::Create(const DeliveryContext& context) {
-  return std::make_unique<UnitServiceImpl>(context);
+std::unique_ptr<UnitService> UnitService::Create(const DeliveryContext& context, const MarkerLog& markers) {
+  return std::make_unique<UnitServiceImpl>(context, markers);
 }
 
 }  // namespace stripecast

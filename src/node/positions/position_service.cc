@@ -102,6 +102,11 @@ class PositionServiceImpl final : public PositionService {
     return AddAttachment(ticket, ViewerState().Encode());
   }
 
+  void RecordPhase(AttachmentId id, TimePoint phase) override {
+    GetAttachment(id).phase = phase;
+    GetAttachment(id).reported_fence.reset();
+  }
+
   void DetachViewer(AttachmentId id) override {
     ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
     free_ids_.push_back(id);
@@ -141,10 +146,7 @@ class PositionServiceImpl final : public PositionService {
     }
     if (checked && report.media_time) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record);
-    if (report.new_phase && checked) {
-      attachment.phase = report.new_phase;
-      attachment.reported_fence.reset();
-    }
+    if (report.new_phase && checked) RecordPhase(id, *report.new_phase);
     if (report.is_closed && checked) RecordClose(attachment);
     replica_.hints().AddRecord(attachment.stream_id, /*is_urgent=*/static_cast<bool>(on_durable));
 

@@ -65,6 +65,8 @@ class PositionService {
   // Registers a stream that requests units, which keeps its reservation as a playing viewer's connection does. The
   // attachment serves all tickets of the stream, so the caller learns of a fence only from CheckUnitFence.
   virtual AttachmentId AttachRequester(const proto::Ticket& ticket) = 0;
+  // Tells the owner a requester's PositionReport::new_phase.
+  virtual void RecordPhase(AttachmentId id, TimePoint phase) = 0;
 
   // Returns the lowest generation that outranks the stored report of the attachment's ticket, or 0 if that report is
   // not after the one with `generation` and `sequence`.

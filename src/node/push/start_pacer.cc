@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "auth/ticket_renditions.h"
 #include "erasure/reconstruction_plan.h"
 #include "protocol/capacity.h"
 
@@ -37,7 +36,7 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
                              ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone)
                  .transfer_count) {
   pacer_.total_share_ += share_;
-  if (IsAdaptive(ticket)) return;
+  if (ticket.delivery() != proto::Ticket::PUSH && ticket.delivery() != proto::Ticket::DIRECT) return;
   crowd_ = &pacer_.crowds_[replica.id];
   entry_ = crowd_->members.insert(crowd_->members.end(), this);
   pacer_.UpdatePacing(*crowd_, replica);
@@ -57,8 +56,7 @@ void StartPacer::Member::ApplySchedule(const proto::Schedule& schedule, TimePoin
   const Duration playhead(schedule.playhead_us());
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch()) phase_.reset();
   if (schedule.state() == proto::Schedule::PLAYING) {
-    phase_ = now - playhead;
-    start_time_ = std::min(start_time_, now);
+    RecordPhase(now - playhead, now);
   } else if (schedule.start_delay_us() > 0) {
     RecordDelay(std::min(Duration(schedule.start_delay_us()), kMaxStartDelay), playhead, now);
   } else if (HasSlot(schedule.start_request_slots(), own_slot_) &&
@@ -70,6 +68,18 @@ void StartPacer::Member::ApplySchedule(const proto::Schedule& schedule, TimePoin
     message.mutable_start_delay()->set_delay_us(delay.count());
     send_(message);
   }
+}
+
+Duration StartPacer::Member::RequestDelay(Duration playhead, TimePoint now) {
+  phase_.reset();
+  const Duration delay = pacer_.ComputeDelay(*this, playhead, now);
+  RecordDelay(delay, playhead, now);
+  return delay;
+}
+
+void StartPacer::Member::RecordPhase(TimePoint phase, TimePoint now) {
+  phase_ = phase;
+  start_time_ = std::min(start_time_, now);
 }
 
 void StartPacer::Member::AnnouncePacing() {

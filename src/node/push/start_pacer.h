@@ -19,7 +19,7 @@ class StartPacer {
   class Member;
 
  private:
-  // The streams of one replica, apart from adaptive ones, whose clocks follow a download.
+  // The streams of one replica, apart from those of gateways, whose clocks follow a download.
   struct Crowd {
     std::list<Member*> members;
     double max_unit_seconds = 0;  // Of a node's link; 0 until the crowd has had kMinCrowdSize members.
@@ -45,6 +45,10 @@ class StartPacer {
 
     // Applies a valid schedule that arrived at `now`, and answers its request for a delay.
     void ApplySchedule(const proto::Schedule& schedule, TimePoint now);
+    // A stream that requests its units has no schedule, and needs no `send`. It calls these two for a start or seek at
+    // `playhead`, and while it plays.
+    Duration RequestDelay(Duration playhead, TimePoint now);
+    void RecordPhase(TimePoint phase, TimePoint now);
 
    private:
     friend class StartPacer;

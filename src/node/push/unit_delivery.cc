@@ -60,10 +60,11 @@ StreamBudgets::Request UnitDelivery::MakeReservationRequest(WorkClass work_class
   const ReplicaLayout& replica = *stream_.replica;
   const double reserved_rate = stream_.ticket.reserved_bits_per_second() / 8.0;
   const double rate_share = reserved_rate > replica.bytes_per_second ? replica.bytes_per_second / reserved_rate : 1;
-  return {.stream = StreamId{stream_.ticket.stream_id()},
-          .scheme = replica.map.scheme,
-          .cost = FromSeconds(rate_share * ToSeconds(replica.manifest.timeline.GetDuration(unit_))),
-          .has_deadline = work_class == WorkClass::kScheduled};
+  return {
+      .stream = StreamId{stream_.ticket.stream_id()},
+      .scheme = replica.map.scheme,
+      .cost = FromSeconds(stream_.cost_share * rate_share * ToSeconds(replica.manifest.timeline.GetDuration(unit_))),
+      .has_deadline = work_class == WorkClass::kScheduled};
 }
 
 Priority UnitDelivery::GetChainPriority() const {
@@ -154,7 +155,11 @@ void UnitDelivery::HandleChainOutcome(ChainExecutor::Outcome outcome, uint32_t m
 }
 
 void UnitDelivery::StartTransfer(const Buffer& data, UnitIndex prefix_begin) {
-  data_ = data;
+  std::optional<Payload> payload = ConvertData({data, offset_, end_offset_});
+  if (!payload) return Finish();
+  data_ = std::move(payload->data);
+  offset_ = std::max(offset_, payload->begin);  // Earlier bytes may have been sent before a stall of the flow.
+  end_offset_ = payload->end;
   OnDataReady(prefix_begin);
   transfer_.emplace(stream_.context.data_path.egress(),
                     EgressScheduler::TransferOptions{

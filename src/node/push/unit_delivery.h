@@ -25,6 +25,14 @@ class UnitDelivery {
     const proto::Ticket& ticket;
     ReplicaHandle replica;
     EgressScheduler::Flow& flow;
+    double cost_share = 1;  // The part of a unit's cost that the stream's reservation is charged.
+  };
+
+  // The bytes [begin, end) of `data`.
+  struct Payload {
+    Buffer data;
+    size_t begin = 0;
+    size_t end = 0;
   };
 
   UnitDelivery(const UnitDelivery&) = delete;
@@ -50,6 +58,8 @@ class UnitDelivery {
  private:
   // None of these may destroy the delivery.
   [[nodiscard]] virtual uint32_t GetMirrorLevel() const = 0;
+  // Returns what to send in place of the verified `payload`, the same on each call; nullopt finishes the delivery.
+  virtual std::optional<Payload> ConvertData(Payload payload) { return payload; }
   // The verified XOR of the units from `prefix_begin` to this one is in memory. It recurs after a stall of the flow.
   virtual void OnDataReady(UnitIndex /*prefix_begin*/) {}
   virtual void SendSlice(Buffer slice) = 0;

@@ -11,6 +11,7 @@ import pytest
 
 from tests.support.backend import Backend
 from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster, Response, kill_process
 from tests.support.polling import wait_until
 from tests.support.programs import run_program
@@ -30,7 +31,7 @@ def start_unit_cluster(
 
 
 def admit_client(cluster: LocalCluster) -> UnitClient:
-    return UnitClient(cluster, Backend(cluster).admit(title="film").json["ticket"])
+    return UnitClient(cluster, Backend(cluster).admit(title="film", delivery="direct").json["ticket"])
 
 
 def request_reconstruction(client: UnitClient, holder: int, unit: int, byte_range: str | None = None) -> Response:
@@ -66,6 +67,34 @@ def test_units_equal_the_export_with_a_corrupt_piece_or_a_dead_node(
 
     cluster.kill_node(0, holders[0])
     assert fetch_title(client, holders, avoided_slot=holders[0]) == expected_bytes
+
+
+def test_packaged_tracks_equal_the_segments_of_a_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_unit_cluster(start_cluster, make_film())
+    client, player = admit_client(cluster), HlsClient(cluster, issue_url(cluster, "film"))
+    holders = client.list_holders()
+    for track in ("0.0.1", "0.1.1"):
+        for unit, slot in enumerate(holders):
+            path, expected_bytes = f"/units/{client.ticket}/{track}/{unit}", player.fetch_body(
+                f"tracks/{track}/{unit}-{unit}.m4s"
+            )
+            head = client.send_request(slot, path, byte_range="0-999")
+            tail = client.send_request((slot + 1) % GROUP_SIZE, f"{path}?avoid={1 << slot}", byte_range="1000-")
+            assert head.body + tail.body == expected_bytes
+            assert head.headers["etag"] == tail.headers["etag"]
+            assert client.send_request(slot, path, "HEAD").headers["content-length"] == str(len(expected_bytes))
+            assert client.send_request(slot, path, byte_range=f"{len(expected_bytes)}-").status == 416
+    assert client.send_request(holders[0], f"/units/{client.ticket}/0.2.1/0").status == 404
+    assert client.send_request(holders[0], f"/units/{client.ticket}/{'0' * 16}/0").status == 403
+
+
+def test_a_range_applies_only_if_its_condition_holds(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    client = admit_client(start_unit_cluster(start_cluster, make_film()))
+    slot = client.list_holders()[0]
+    url = f"{client.nodes[slot]['public_url']}/units/{client.ticket}/0/0"  # The absolute form, as a proxy sends it.
+    unit = client.send_request(slot, url)
+    for condition, expected_bytes in ((unit.headers["etag"], unit.body[10:]), ('"other"', unit.body)):
+        assert client.send_request(slot, url, byte_range="10-", headers={"If-Range": condition}).body == expected_bytes
 
 
 def test_each_refusal_has_its_status_and_cors_headers(start_cluster: StartCluster, make_film: MakeFilm) -> None:
@@ -105,7 +134,10 @@ def test_each_refusal_has_its_status_and_cors_headers(start_cluster: StartCluste
 def test_fences_hold_on_open_connections(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_unit_cluster(start_cluster, make_film(), {"headend.admission.reconnect_grace_s": 3}, spares=1)
     backend = Backend(cluster)
-    idle_grant, grant = backend.admit(title="film").json, backend.admit(title="film").json
+    idle_grant, grant = (
+        backend.admit(title="film", delivery="direct").json,
+        backend.admit(title="film", delivery="direct").json,
+    )
     client = UnitClient(cluster, grant["ticket"])
     holders = client.list_holders()
 
@@ -125,7 +157,7 @@ def test_fences_hold_on_open_connections(start_cluster: StartCluster, make_film:
     wait_for_status(409)
     assert client.request_unit(holders[0], 0).json["error"]["reason"] == "stale_ticket"
 
-    resumed_ticket = backend.call("POST", grant["stream_id"], "resume").json["ticket"]
+    resumed_ticket = backend.call("POST", grant["stream_id"], "resume", body={"delivery": "direct"}).json["ticket"]
     client.ticket = grant["ticket"]
     wait_for_status(403)
     client.ticket = resumed_ticket
@@ -136,7 +168,7 @@ def test_fences_hold_on_open_connections(start_cluster: StartCluster, make_film:
     backend.call("DELETE", grant["stream_id"])
     wait_for_status(403)
 
-    client.ticket = backend.admit(title="film").json["ticket"]
+    client.ticket = backend.admit(title="film", delivery="direct").json["ticket"]
     cluster.run("nodes", "replace", client.nodes[holders[0]]["name"], "--force")
     wait_until(lambda: client.request_unit(holders[0], 0).status == 503, "the replaced node refuses")
     assert "holds no slot" in client.request_unit(holders[0], 0).json["error"]["message"]
@@ -161,7 +193,7 @@ def test_only_lost_units_fail_with_data_loss(start_cluster: StartCluster, make_f
 def test_a_library_viewer_plays_beside_greedy_clients(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     film = make_film()
     cluster = start_unit_cluster(start_cluster, film, {"node.link_mbit": 20})
-    tickets = [Backend(cluster).admit(title="film").json["ticket"] for _ in range(2)]
+    tickets = [Backend(cluster).admit(title="film", delivery="direct").json["ticket"] for _ in range(2)]
     holders = UnitClient(cluster, tickets[0]).list_holders()
     has_playback_ended = threading.Event()
 
@@ -215,8 +247,8 @@ def test_the_unit_listener_has_its_own_certificate_and_accepts_tls_1_2(
         urllib.request.urlopen(metrics_url, context=cluster_context)
 
 
-def test_status_names_the_node_that_lacks_a_public_url(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(group_size=GROUP_SIZE, spares=1)
+def test_status_names_the_node_that_lacks_a_public_url(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_unit_cluster(start_cluster, make_film(), spares=1)
     nodes = cluster.get_status()["nodes"]
     assert [node["public_url"] for node in nodes] == [cluster.read_config(node["name"])["public_url"] for node in nodes]
 
@@ -233,4 +265,7 @@ def test_status_names_the_node_that_lacks_a_public_url(start_cluster: StartClust
         kill_process(node["pid"])
         cluster.up()
         wait_for_reason(node["name"])
+    grant = Backend(cluster).admit(title="film", delivery="direct").json
+    assert grant["delivery"] == "gateway"
+    assert UnitClient(cluster, grant["ticket"]).request_unit(0, 0).status == 403
     assert f"players use gateways: {nodes[1]['name']} has no public_url" in cluster.run("status").stdout

@@ -17,6 +17,7 @@ constexpr UnitIndex kUnitCount = 14;
 // A node's link sends a unit in about 0.2 s.
 constexpr size_t kUnitLength = 250'000;
 constexpr double kLinkMbit = 10;
+constexpr Adaptivity kDirect{.is_adaptive = true, .is_direct = true};
 
 class UnitServiceTest : public testing::Test {
  protected:
@@ -38,7 +39,20 @@ class UnitServiceTest : public testing::Test {
     return result.value().value();
   }
   StreamGrant AdmitStream() {
-    return AwaitGrant([&](auto done) { api_.AdmitStream({.title = "film", .has_prefix_xor = false}, done); });
+    return AwaitGrant([&](auto done) { api_.AdmitStream({.title = "film", .adaptivity = kDirect}, done); });
+  }
+  // Admits a stream every 100 ms for 6 s, revokes it, and returns the number of refusals.
+  int CountRefusals() {
+    int refusal_count = 0;
+    for (int index = 0; index < 60; ++index) {
+      api_.AdmitStream({.title = "film", .start_time = 2s * (index % kUnitCount)}, [&](const AdmissionResult& result) {
+        refusal_count += result ? 0 : 1;
+        if (result) api_.RevokeStream(result->stream_id, [](const auto&) {});
+      });
+      world_.RunFor(100ms);
+    }
+    world_.RunFor(5s);
+    return refusal_count;
   }
 
   static SlotIndex GetHolder(const StreamGrant& grant, UnitIndex unit) {
@@ -99,7 +113,8 @@ class UnitServiceTest : public testing::Test {
   }
 
   SimulatedWorld world_;
-  SimulatedCluster cluster_{world_, {.node = {.unit_listen = "0.0.0.0:7413", .link_mbit = kLinkMbit}}};
+  SimulatedCluster cluster_{
+      world_, {.node = {.unit_listen = "0.0.0.0:7413", .public_url = "https://nodes", .link_mbit = kLinkMbit}}};
   SimulatedProcess process_{world_, "loader"};
   std::unique_ptr<HeadendClient> headends_ = cluster_.CreateClient(process_);
   StreamApi api_{*headends_};
@@ -137,7 +152,7 @@ TEST_F(UnitServiceTest, ATicketOutlastsATakeoverButNotAResumeOrARevocation) {
   expect_status_at_every_node(first, 200);
   expect_status_at_every_node(takeover, 200);
 
-  const StreamGrant resumed = AwaitGrant([&](auto done) { api_.ResumeStream(first.stream_id, done); });
+  const StreamGrant resumed = AwaitGrant([&](auto done) { api_.ResumeStreamAs(first.stream_id, kDirect, done); });
   expect_status_at_every_node(first, 403);
   expect_status_at_every_node(takeover, 403);
   expect_status_at_every_node(resumed, 200);
@@ -169,6 +184,79 @@ TEST_F(UnitServiceTest, AFalseDeadlineDoesNotMakeTheNodeLate) {
   world_.RunFor(10s);
   EXPECT_GT(looped_unit_count_, 30);
   EXPECT_EQ(GetNode(holder).ReadCounter("stripecast_missed_deadlines_total"), 0);
+}
+
+// The parameters are the number of streams, the requests that each has in progress, and their query.
+class GreedyStreamTest : public UnitServiceTest,
+                         public testing::WithParamInterface<std::tuple<int, int, const char*>> {};
+
+TEST_P(GreedyStreamTest, LoopsOnOneNodeDoNotPauseAdmission) {
+  const auto [stream_count, request_count, query] = GetParam();
+  std::vector<StreamGrant> grants;
+  for (int index = 0; index < stream_count; ++index) grants.push_back(AdmitStream());
+  for (const StreamGrant& grant : grants) {
+    for (int index = 0; index < request_count; ++index) RequestInLoop(grant, GetHolder(grant, 0), query);
+  }
+  EXPECT_EQ(CountRefusals(), 0);
+  EXPECT_EQ(CountRefusals(), 0);
+  EXPECT_GT(looped_unit_count_, 80);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, GreedyStreamTest,
+                         testing::Values(std::tuple(4, 1, "deadline_ms=0"), std::tuple(5, 1, "deadline_ms=0"),
+                                         std::tuple(4, 4, "deadline_ms=0"), std::tuple(4, 4, "")));
+
+TEST_F(UnitServiceTest, OnlyATicketForDirectDeliveryIsServed) {
+  for (const Adaptivity adaptivity : {Adaptivity(), Adaptivity{.is_adaptive = true}}) {
+    const StreamGrant grant =
+        AwaitGrant([&](auto done) { api_.AdmitStream({.title = "film", .adaptivity = adaptivity}, done); });
+    EXPECT_EQ(FetchStatus(grant, 0), 403);
+    const StreamGrant resumed = AwaitGrant([&](auto done) { api_.ResumeStreamAs(grant.stream_id, kDirect, done); });
+    EXPECT_FALSE(ReadUnverifiedTicket(resumed.ticket)->has_prefix_xor());
+    EXPECT_EQ(FetchStatus(resumed, 0), 200);
+  }
+}
+
+TEST_F(UnitServiceTest, ACrowdThatSeeksToOnePositionIsSpread) {
+  std::vector<StreamGrant> grants;
+  for (int index = 0; index < 24; ++index) {
+    grants.push_back(AdmitStream());
+    EXPECT_EQ(FetchStatus(grants.back(), 0, ""), 200);
+    world_.RunFor(1s);
+  }
+  std::vector<int> delays_ms;
+  for (const StreamGrant& grant : grants) {
+    SendRequest(grant, GetHolder(grant, 0), 0, "", [&](Result<HttpResponse> response) {
+      delays_ms.push_back(std::stoi("0" + response.value().headers["stripecast-start-delay-ms"]));
+    });
+  }
+  world_.RunFor(10s);
+  ASSERT_EQ(delays_ms.size(), grants.size());
+  std::ranges::sort(delays_ms);
+  EXPECT_EQ(delays_ms.front(), 0);
+  // The node needs 4.8 s to send one unit to each stream, and may queue 1.75 s of that.
+  EXPECT_GT(delays_ms.back(), 3000);
+  EXPECT_LT(delays_ms.back(), 15'000);
+}
+
+TEST_F(UnitServiceTest, AReconstructionIsKeptForAStreamThatFollows) {
+  const StreamGrant leader = AdmitStream();
+  const StreamGrant follower = AdmitStream();
+  const StripeMap map{ErasureScheme(8), ReadUnverifiedTicket(leader.ticket)->seed(), kUnitCount};
+  constexpr UnitIndex kLostUnit = 8;
+  const SlotIndex sender = map.GetSlot(PieceId::ForParity(map.GetStripe(kLostUnit)));
+  UnitIndex earlier_unit = 0;
+  while (GetHolder(follower, earlier_unit) != sender) ++earlier_unit;
+  ASSERT_LT(earlier_unit, kLostUnit);
+  ASSERT_EQ(FetchStatus(follower, earlier_unit), 200);
+  const std::string query = fmt::format("deadline_ms=4000&avoid={}", GetSlotBit(GetHolder(leader, kLostUnit)));
+  for (const StreamGrant& grant : {leader, follower}) {
+    EXPECT_EQ(
+        world_.Await<HttpResponse>([&](auto done) { SendRequest(grant, sender, kLostUnit, query, done); })->status,
+        200);
+    world_.RunFor(2s);
+  }
+  EXPECT_EQ(GetNode(sender).ReadCounter("stripecast_kept_reconstruction_hits_total"), 1);
 }
 
 TEST_F(UnitServiceTest, EveryOtherSlotReconstructsAnAvoidedUnit) {
@@ -205,7 +293,7 @@ TEST_F(UnitServiceTest, AnAbortedRequestFreesItsWork) {
 TEST_F(UnitServiceTest, ASlowReaderBlocksOnlyItsOwnStreamUntilItsTimeout) {
   const StreamGrant slow = AdmitStream();
   ShrinkSocketBuffers(GetHolder(slow, 0));
-  for (int index = 0; index < 4; ++index) OpenSilentReader(slow);
+  for (int index = 0; index < 16; ++index) OpenSilentReader(slow);
   world_.RunFor(2s);
   EXPECT_EQ(FetchStatus(slow, 0), 503);
   EXPECT_LT(MeasureFetchSeconds(AdmitStream(), 0, "deadline_ms=4000"), 0.5);
