@@ -268,7 +268,13 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [count], properties: {count: {type: integer, minimum: 0}}}
+            schema:
+              type: object
+              required: [count]
+              properties:
+                count: {type: integer, minimum: 0}
+                group_size: {type: integer, minimum: 3, maximum: 16, description: Of the new groups; by default the head-end's.}
+                parity_count: {type: integer, minimum: 1, maximum: 2, description: Likewise. 2 needs a `group_size` of at least 7.}
       responses:
         "200":
           description: The number of groups that the cluster now has.
@@ -965,6 +971,9 @@ components:
         owner: {type: string, description: The name of a head-end.}
         term: {type: integer}
         redundancy: {enum: [full, damaged, rebuilding, degraded, unavailable], description: See failure-handling.md.}
+        parity_count: {type: integer}
+        reserved_faults: {type: integer, description: The faulty nodes for which admission reserves capacity.}
+        tolerable_faults: {type: integer, description: How many more faulty nodes the group survives.}
         damaged_replica_count: {type: integer, description: "Its replicas of current versions that have a lost unit or parity."}
         faulty_slots: {type: array, items: {type: integer}}
         irreplaceable_slots:

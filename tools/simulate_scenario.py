@@ -53,7 +53,6 @@ def is_supported(event: Event) -> bool:
 def list_unsupported_features(scenario: Scenario) -> list[str]:
     used_keys = {
         "viewers.players": scenario.http_player_fraction > 0,
-        "cluster.parity_count": scenario.cluster.parity_count > 1,
         "cluster.nodes_per_host": scenario.cluster.nodes_per_host > 1,
         "library.replicas": scenario.replica_count > 1,
         "library.ladder": bool(scenario.ladder),

@@ -24,13 +24,23 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} groups lack a slot, and no rebuild runs"
-          description: One more failure stalls viewers. Restart the node or add a spare.
+          description: >-
+            The least protected group survives
+            {{ with query "min(stripecast_group_tolerable_faults)" }}{{ . | first | value }}{{ end }} more faults.
+            Restart the node or add a spare.
+      - alert: StripecastDoubleFault
+        expr: min by (group) (stripecast_group_tolerable_faults{parity_count="2"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} has two faulty slots, and survives no further fault"
+          description: Restart those nodes or add spares, and start no maintenance until it has recovered.
       - alert: StripecastGroupUnavailable
         expr: max(stripecast_cluster_groups{redundancy="unavailable"}) > 0
         for: 5s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} groups have several faulty slots"
+          summary: "{{ $value }} groups have more faulty slots than parities"
           description: Their viewers stall. Bring back a node with its disk; do not erase any of them.
       - alert: StripecastRebuildSlow
         expr: max(stripecast_cluster_groups{redundancy="rebuilding"}) > 0

@@ -46,6 +46,10 @@ class ErasureScheme {
   [[nodiscard]] constexpr bool CanTolerate(SlotMask faulty_slots) const {
     return static_cast<uint32_t>(std::popcount(faulty_slots)) <= parity_count_;
   }
+  // Returns how many slots can fail besides `faulty_slots`, or 0 if those are too many.
+  [[nodiscard]] constexpr uint32_t CountTolerableFaults(SlotMask faulty_slots) const {
+    return parity_count_ - std::min<uint32_t>(std::popcount(faulty_slots), parity_count_);
+  }
   // Returns whether every piece can be read or reconstructed from any `slot_count` slots.
   [[nodiscard]] constexpr bool IsReadableFrom(size_t slot_count) const {
     return slot_count + parity_count_ >= group_size_;

@@ -17,7 +17,10 @@ struct HeadendOptions {
   std::string listen = "127.0.0.1:7400";  // Nodes and other head-ends.
   std::string http_listen = "127.0.0.1:7401";
   std::string advertise_host;  // Replaces the host of both addresses in what others are given.
-  uint32_t group_size = 8;     // For new groups.
+  uint32_t group_size = 8;     // Both are for new groups.
+  uint32_t parity_count = 1;
+  // The faults that admission reserves for in a group that this head-end forms or takes over; 0 means its parity_count.
+  uint32_t reserved_faults = 0;
   Duration spare_delay = 15s;  // How long a slot is suspected before a spare takes it.
   EtcdOptions etcd;
   AdmissionOptions admission;
@@ -31,6 +34,8 @@ struct HeadendOptions {
     visit("http_listen", http_listen, kListenSyntax);
     visit("advertise_host", advertise_host, kHostSyntax);
     visit("group_size", group_size, kMinGroupSize, kMaxGroupSize);
+    visit("parity_count", parity_count, 1, kMaxParityCount);
+    visit("reserved_faults", reserved_faults, 0, kMaxParityCount);
     visit("spare_delay_s", spare_delay);
     visit("etcd", etcd);
     visit("admission", admission);

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/hash.h"
 #include "base/ids.h"
+#include "erasure/group_layout.h"
 #include "erasure/quorum_policy.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/group.pb.h"
@@ -18,6 +19,9 @@ inline ErasureScheme GetErasureScheme(const proto::GroupConfig& config) {
 }
 inline ErasureScheme GetErasureScheme(const proto::ReplicaInfo& replica) {
   return ErasureScheme(replica.group_size(), replica.parity_count());
+}
+inline GroupLayout GetGroupLayout(const proto::GroupConfig& config) {
+  return GroupLayout(GetErasureScheme(config), config.reserved_faults());
 }
 inline QuorumPolicy GetQuorumPolicy(const proto::GroupConfig& config) { return QuorumPolicy(GetErasureScheme(config)); }
 

@@ -96,6 +96,8 @@ class Configurator:
             "etcd.endpoints": [member.get_endpoint(ETCD_CLIENT_PORT) for member in members],
             "etcd.password": hashlib.sha256(self._key_file.read_bytes()).hexdigest(),
         }
+        if self._shape.parity_count > 1:
+            settings |= {"parity_count": self._shape.parity_count, "reserved_faults": self._shape.reserved_faults}
         if self._shape.reconstruction:
             settings["admission.reconstruction"] = self._shape.reconstruction
         return self._configure_daemon("headend", headend, settings | list_listen_settings(headend))

@@ -5,11 +5,6 @@ from tools.scenario_file import Scenario, ScenarioError
 
 def reject_missing_features(scenario: Scenario) -> None:
     cluster = scenario.cluster
-    if cluster.parity_count != 1:
-        raise ScenarioError(
-            f"cannot run {scenario.name}: cluster.parity_count={cluster.parity_count} needs dual parity, which this"
-            " release does not have; set it to 1"
-        )
     if cluster.gateway_cache_mib:
         raise ScenarioError(
             f"cannot run {scenario.name}: cluster.gateway_cache_mib={cluster.gateway_cache_mib:g} needs a gateway"

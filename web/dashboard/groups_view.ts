@@ -60,7 +60,8 @@ function renderRebuild({ name, slot, rebuild }: NodeStatus): HTMLElement[] {
       createElement(
         "span",
         "",
-        progress + (rebuild.is_blocked ? "; it needs all other slots" : ` at ${formatRate(rebuild.mbit)}${remaining}`),
+        progress +
+          (rebuild.is_blocked ? "; it needs more of its peers" : ` at ${formatRate(rebuild.mbit)}${remaining}`),
       ),
     ),
   ];
@@ -72,6 +73,10 @@ function describeViewers(group: GroupStatus): string {
   return `${formatCount(group.admitted_viewers)} ${capacityText}${stallText}`;
 }
 
+function describeTolerance({ size, parity_count: parityCount, tolerable_faults: faultCount }: GroupStatus): string {
+  return `${size - parityCount}+${parityCount}, survives ${faultCount} more ${faultCount === 1 ? "fault" : "faults"}`;
+}
+
 function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
   const state = group.redundancy === "full" ? "redundant" : group.redundancy;
   const heading = createElement(
@@ -79,7 +84,11 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
     "group-heading",
     createElement("h3", "", `Group ${group.group}`),
     createElement("span", "badge", group.is_draining ? `${state}, draining` : state),
-    createElement("span", "muted", `owner ${group.owner} · least slack ${formatSlack(findMinSlack(nodes))}`),
+    createElement(
+      "span",
+      "muted",
+      `${describeTolerance(group)} · owner ${group.owner} · least slack ${formatSlack(findMinSlack(nodes))}`,
+    ),
     describeViewers(group),
     createMeter(group.capacity_viewers && group.admitted_viewers / group.capacity_viewers),
   );

@@ -50,11 +50,16 @@ export function getNodeSeverity(node: NodeStatus): Severity {
 
 export function getGroupSeverity(group: GroupStatus, nodes: NodeStatus[]): Severity {
   const hasFailed = (node: NodeStatus): boolean => node.group === group.group && getNodeSeverity(node) === "critical";
-  return group.redundancy === "degraded" && !nodes.some(hasFailed) ? "warning" : GROUP_SEVERITY[group.redundancy];
+  const isAtRisk = group.tolerable_faults === 0 && nodes.some(hasFailed);
+  return group.redundancy === "degraded" && !isAtRisk ? "warning" : GROUP_SEVERITY[group.redundancy];
 }
 
 export function compareSeverities(first: Severity, second: Severity): number {
   return SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second);
+}
+
+function isDegraded(group: GroupStatus, tolerableFaultCount: number): boolean {
+  return group.redundancy === "degraded" && group.tolerable_faults === tolerableFaultCount;
 }
 
 /** The second condition holds if other programs have filled the disk. */
@@ -132,10 +137,15 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
     addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk");
     addProblem(
       severity,
-      findGroups((group) => group.redundancy === "degraded" && getGroupSeverity(group, status.nodes) === severity),
+      findGroups((group) => isDegraded(group, 0) && getGroupSeverity(group, status.nodes) === severity),
       "playing without redundancy",
     );
   }
+  addProblem(
+    "warning",
+    findGroups((group) => isDegraded(group, 1)),
+    "degraded, but able to survive one more fault",
+  );
   addProblem("warning", findNodes("orphaned", "warning"), "holding files of a group that this head-end does not list");
   addProblem("warning", findNodes("replaced", "warning"), "replaced and not yet free");
   addProblem(

@@ -39,6 +39,10 @@ export interface GroupStatus extends StallCounts {
   group: number;
   owner: string;
   redundancy: "full" | "damaged" | "degraded" | "rebuilding" | "unavailable";
+  size: number;
+  parity_count: number;
+  /** How many more faulty nodes the group survives. */
+  tolerable_faults: number;
   is_draining: boolean;
   has_spare: boolean;
   is_admitting: boolean;

@@ -13,7 +13,10 @@ class UpCommand {
   void AddOptions(CLI::App& app) {
     app.add_option("DIRECTORY", path_, "Holds the data, secrets, configuration and logs")->required();
     AddCount(app, "--groups", &ClusterTopology::group_count, 1, 200, "Stripe groups");
-    AddCount(app, "--group-size", &ClusterTopology::group_size, kMinGroupSize, kMaxGroupSize, "Nodes in each group");
+    AddCount(app, "--group-size", &ClusterTopology::group_size, kMinGroupSize, kMaxGroupSize,
+             "Nodes in each new group");
+    AddCount(app, "--parity-count", &ClusterTopology::parity_count, 1, kMaxParityCount,
+             "The faulty nodes that each new group survives");
     AddCount(app, "--spares", &ClusterTopology::spare_count, 0, 200, "Nodes that replace failed ones");
     AddCount(app, "--headends", &ClusterTopology::headend_count, 1, 16, "Head-ends");
     AddCount(app, "--gateways", &ClusterTopology::gateway_count, 0, 16, "HLS and DASH gateways");
@@ -72,15 +75,18 @@ class UpCommand {
   void PrintSummary(const CommandContext& context, const ClusterDirectory& directory) const {
     const ClientConfig config = context.LoadConfig();
     const ClusterTopology& topology = directory.topology();
+    const std::string earlier_nodes = topology.earlier_node_count == 0
+                                          ? ""
+                                          : fmt::format("{} nodes of earlier groups, ", topology.earlier_node_count);
     context.PrintResult(
         {{"directory", directory.path()}, {"headends", config.headends}, {"gateway", config.gateway}},
-        fmt::format("The cluster is ready: {} x {} nodes and {} spare; head-end {}\n"
+        fmt::format("The cluster is ready: {}{} x {} nodes and {} spare; head-end {}\n"
                     "  export STRIPECAST_CLUSTER={}\n"
                     "  stripecast ingest FILE    saves a title\n"
                     "  stripecast url --page     prints the URL of the player\n"
                     "  stripecast dashboard      prints the URL of the dashboard\n{}",
-                    topology.group_count, topology.group_size, topology.spare_count, config.headends.front(),
-                    directory.path().string(),
+                    earlier_nodes, topology.group_count - topology.earlier_group_count, topology.group_size,
+                    topology.spare_count, config.headends.front(), directory.path().string(),
                     is_detached_ ? "Stop it with `stripecast cluster down " + path_ + "`." : "Stop it with Ctrl-C."));
   }
 

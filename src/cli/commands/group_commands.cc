@@ -23,19 +23,29 @@ proto::CatalogSummary FetchSummary(ClientSession& session) {
 struct AddGroupsCommand {
   void AddOptions(CLI::App& app) {
     app.add_option("--count", count, "The number of new groups [1]")->check(MakeRangeValidator(1, 10'000));
+    const auto add_field = [&](const char* name, const char* key, uint32_t minimum, uint32_t maximum,
+                               const char* text) {
+      app.add_option_function<uint32_t>(
+             name, [this, key](uint32_t value) { layout[key] = value; },
+             fmt::format("{} [the head-end's {}]", text, key))
+          ->check(MakeRangeValidator(minimum, maximum));
+    };
+    add_field("--group-size", "group_size", kMinGroupSize, kMaxGroupSize, "Nodes in each new group");
+    add_field("--parity-count", "parity_count", 1, kMaxParityCount, "The faulty nodes that each new group survives");
   }
 
   void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     // The request names the total, so that a retry forms no extra group.
     const size_t total_count = session.CallApi({.target = "/v1/status?current=true"}).at("groups").size() + count;
-    const ApiRequest request{
-        .method = "POST", .target = "/v1/groups", .body = {{"count", total_count}}, .is_command = true};
+    ApiRequest request{.method = "POST", .target = "/v1/groups", .body = layout, .is_command = true};
+    request.body["count"] = total_count;
     context.PrintResult(session.CallApi(request),
                         fmt::format("The cluster has {} group{}", total_count, total_count == 1 ? "" : "s"));
   }
 
   uint32_t count = 1;
+  Json layout = Json::object();
 };
 
 struct DrainCommand {

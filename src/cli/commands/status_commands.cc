@@ -55,14 +55,19 @@ std::string FormatGroups(const Json& status) {
   if (status.contains("headend_error")) {
     return "Groups and slots are the last known ones: " + FormatField(status, "headend_error");
   }
-  Table table = {{"GROUP", "REDUNDANCY", "OWNER", "VIEWERS", "CAPACITY", ""}};
+  Table table = {{"GROUP", "REDUNDANCY", "LAYOUT", "SURVIVES", "OWNER", "VIEWERS", "CAPACITY", ""}};
   for (const Json& group : status.at("groups")) {
-    table.push_back({FormatField(group, "group"), FormatField(group, "redundancy"), FormatField(group, "owner"),
-                     FormatField(group, "admitted_viewers"), FormatField(group, "capacity_viewers"),
-                     DescribeGroup(group)});
+    const int parity_count = group.at("parity_count");
+    const int fault_count = group.at("tolerable_faults");
+    table.push_back({FormatField(group, "group"), FormatField(group, "redundancy"),
+                     fmt::format("{}+{}", group.at("size").get<int>() - parity_count, parity_count),
+                     fmt::format("{} more fault{}", fault_count, fault_count == 1 ? "" : "s"),
+                     FormatField(group, "owner"), FormatField(group, "admitted_viewers"),
+                     FormatField(group, "capacity_viewers"), DescribeGroup(group)});
   }
   for (const Json& group : status.value("unrestored_groups", Json::array())) {
-    table.push_back({group.dump(), "unavailable", "-", "-", "-", "no majority has answered since the loss of etcd"});
+    table.push_back(
+        {group.dump(), "unavailable", "-", "-", "-", "-", "-", "no majority has answered since the loss of etcd"});
   }
   const char* warning = status.at("is_metadata_available") == true
                             ? ""

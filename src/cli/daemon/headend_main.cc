@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "cli/daemon/daemon.h"
+#include "erasure/group_layout.h"
 #include "headend/headend.h"
 #include "web/dashboard.h"
 
@@ -11,6 +12,7 @@ namespace {
 void CompleteHeadendOptions(HeadendOptions& options) {
   CheckRequiredKey("name", options.name.empty());
   CheckRequiredKey("etcd.endpoints", options.etcd.endpoints.empty());
+  GetValueOrThrow(MakeErasureScheme(options.group_size, options.parity_count));
   if (options.advertise_host.empty() && IsWildcardAddress(options.http_listen)) {
     options.advertise_host = ChooseAdvertisedHost(options.http_listen, options.listen);
   }

@@ -10,7 +10,7 @@ namespace stripecast {
 namespace {
 
 uint32_t CountProcesses(const ClusterTopology& topology, ProcessKind kind) {
-  const uint32_t node_count = topology.group_count * topology.group_size + topology.spare_count;
+  const uint32_t node_count = topology.CountSlots() + topology.spare_count;
   const std::array counts = {topology.etcd_member_count, topology.headend_count, node_count, topology.gateway_count};
   return counts[std::to_underlying(kind)];
 }

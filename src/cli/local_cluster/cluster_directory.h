@@ -11,7 +11,11 @@ namespace stripecast {
 // The contents of cluster.toml.
 struct ClusterTopology {
   uint32_t group_count = 1;
-  uint32_t group_size = 8;
+  uint32_t group_size = 8;  // Both are for new groups.
+  uint32_t parity_count = 1;
+  // The groups from before the last change of those two, which group_count includes, and their nodes.
+  uint32_t earlier_group_count = 0;
+  uint32_t earlier_node_count = 0;
   uint32_t spare_count = 1;
   uint32_t headend_count = 1;
   uint32_t gateway_count = 1;
@@ -20,9 +24,16 @@ struct ClusterTopology {
   uint32_t formed_group_count = 0;    // Keeps a restart from forming again a group that an operator has removed.
   std::vector<std::string> settings;  // "KIND.KEY=VALUE"; a later one overrides an earlier one.
 
+  [[nodiscard]] uint32_t CountSlots() const {
+    return earlier_node_count + ((group_count - earlier_group_count) * group_size);
+  }
+
   void VisitFields(auto&& visit) {
     visit("groups", group_count);
     visit("group_size", group_size);
+    visit("parity_count", parity_count);
+    visit("earlier_groups", earlier_group_count);
+    visit("earlier_nodes", earlier_node_count);
     visit("spares", spare_count);
     visit("headends", headend_count);
     visit("gateways", gateway_count);

@@ -70,7 +70,11 @@ class ClusterStarter {
   void FormNewGroups() {
     ClusterTopology topology = directory_.topology();
     if (topology.formed_group_count == topology.group_count) return;
-    session_.CallApi({.method = "POST", .target = "/v1/groups", .body = {{"count", topology.group_count}}});
+    Json body{{"count", topology.group_count}};
+    // Running head-ends still have the layout with which they were started.
+    if (topology.earlier_group_count > 0)
+      body.update({{"group_size", topology.group_size}, {"parity_count", topology.parity_count}});
+    session_.CallApi({.method = "POST", .target = "/v1/groups", .body = body});
     topology.formed_group_count = topology.group_count;
     directory_.SaveTopology(std::move(topology));
   }

@@ -12,6 +12,7 @@
 #include "cli/config/daemon_config.h"
 #include "cli/config/files.h"
 #include "cli/local_cluster/port_registry.h"
+#include "erasure/group_layout.h"
 #include "gateway/gateway.h"
 #include "headend/headend_options.h"
 #include "node/node_options.h"
@@ -73,9 +74,21 @@ void CheckGrowth(const ClusterDirectory& directory, const ClusterTopology& reque
   check_field("--spares", &ClusterTopology::spare_count, std::greater_equal());
   check_field("--headends", &ClusterTopology::headend_count, std::equal_to());
   check_field("--gateways", &ClusterTopology::gateway_count, std::greater_equal());
-  check_field("--group-size", &ClusterTopology::group_size, std::equal_to());
+  if (requested.group_count == current.group_count) {
+    check_field("--group-size, without more --groups,", &ClusterTopology::group_size, std::equal_to());
+    check_field("--parity-count, without more --groups,", &ClusterTopology::parity_count, std::equal_to());
+  }
   check_field("--metadata-members", &ClusterTopology::etcd_member_count, std::equal_to());
   check_field("--with-tls", &ClusterTopology::has_tls, std::equal_to());
+}
+
+// Existing groups keep their layout. The head-ends get the new one for later uses of `groups add`.
+void RecordLayoutChange(const ClusterTopology& current, ClusterTopology& requested) {
+  if (requested.group_size == current.group_size && requested.parity_count == current.parity_count) return;
+  requested.earlier_group_count = current.group_count;
+  requested.earlier_node_count = current.CountSlots();
+  requested.settings.push_back(fmt::format("headend.group_size={}", requested.group_size));
+  requested.settings.push_back(fmt::format("headend.parity_count={}", requested.parity_count));
 }
 
 class ConfigWriter {
@@ -177,8 +190,11 @@ class ConfigWriter {
   [[nodiscard]] toml::table MakeHeadendConfig(const std::string& name) const {
     const toml::table etcd{{"endpoints", ListUrls(ProcessKind::kEtcd)},
                            {"password", ReadSmallFile(secrets_ / "etcd-password")}};
-    return toml::table{
-        {"name", name}, {"http_listen", ReserveAddress()}, {"group_size", topology_.group_size}, {"etcd", etcd}};
+    return toml::table{{"name", name},
+                       {"http_listen", ReserveAddress()},
+                       {"group_size", topology_.group_size},
+                       {"parity_count", topology_.parity_count},
+                       {"etcd", etcd}};
   }
 
   [[nodiscard]] toml::table MakeNodeConfig(const std::string& name) const {
@@ -213,8 +229,12 @@ class ConfigWriter {
 
 }  // namespace
 
-void ProvisionCluster(ClusterDirectory& directory, const ClusterTopology& topology) {
-  if (directory.HasCluster()) CheckGrowth(directory, topology);
+void ProvisionCluster(ClusterDirectory& directory, ClusterTopology topology) {
+  GetValueOrThrow(MakeErasureScheme(topology.group_size, topology.parity_count));
+  if (directory.HasCluster()) {
+    CheckGrowth(directory, topology);
+    RecordLayoutChange(directory.topology(), topology);
+  }
   toml::table settings = ParseSettings(topology.settings);
   directory.SaveTopology(topology);
   for (const char* name : {"config", "data", "logs", "run", "secrets"}) {

@@ -17,9 +17,11 @@ using StateDraft = CatalogStore::StateDraft;
 constexpr Duration kFormationTimeout = 5s;
 constexpr Duration kFormationPollInterval = 50ms;
 constexpr size_t kMaxErasedRecordsPerStep = 256;
-constexpr int kProbeAddressCount = 3;
-// One node of a readable group may be down.
-constexpr int kMinCurrentAddressCount = 2;
+
+// Returns how many of a group's probe addresses must be current, so that one answers if the group is readable.
+uint32_t GetMinCurrentAddressCount(const proto::GroupConfig& config) {
+  return GetErasureScheme(config).parity_count() + 1;
+}
 
 bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& second) {
   const auto serialize = [](const proto::GroupEntry& entry) { return entry.SerializeAsString(); };
@@ -57,7 +59,7 @@ void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id
 
 void SetProbeAddresses(const proto::GroupConfig& config, proto::GroupEntry& entry) {
   entry.clear_probe_addresses();
-  for (const proto::SlotAssignment& slot : config.slots() | std::views::take(kProbeAddressCount)) {
+  for (const proto::SlotAssignment& slot : config.slots() | std::views::take(GetMinCurrentAddressCount(config) + 1)) {
     entry.add_probe_addresses(slot.internal_address());
   }
 }
@@ -213,7 +215,8 @@ const GroupView* GroupDirectory::FindGroupWithStaleAddresses() const {
     const auto is_listed = [&entry](const proto::SlotAssignment& slot) {
       return std::ranges::count(entry.probe_addresses(), slot.internal_address()) > 0;
     };
-    if (std::ranges::count_if(group->config.slots(), is_listed) < kMinCurrentAddressCount) return group;
+    if (std::ranges::count_if(group->config.slots(), is_listed) < GetMinCurrentAddressCount(group->config))
+      return group;
   }
   return nullptr;
 }

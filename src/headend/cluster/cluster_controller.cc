@@ -13,14 +13,16 @@ constexpr uint64_t kRebalanceRoundCount = 6;
 
 }  // namespace
 
-ClusterController::ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay)
+ClusterController::ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay,
+                                     uint32_t reserved_faults)
     : context_(context),
       loop_(context.runtime.loop),
       spare_delay_(spare_delay),
       state_{.self = std::move(self),
              .keys = &context.keys,
              .get_wall_time = [this] { return loop_.GetWallTime(); },
-             .start_time = loop_.Now()},
+             .start_time = loop_.Now(),
+             .reserved_faults = reserved_faults},
       store_(context.store, state_.self.name(), state_.records),
       view_(loop_, state_, events_),
       node_poller_(context, state_, [this] { view_.ScheduleRefresh(); }),

@@ -46,7 +46,8 @@ inline std::unexpected<Error> MakeCommitError(const Error& error) {
 // ownership and spare policies decide. Every write is a compare-and-swap, so a decision on stale records has no effect.
 class ClusterController {
  public:
-  ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay);
+  ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay,
+                    uint32_t reserved_faults = 0);
 
   [[nodiscard]] const ClusterState& state() const { return state_; }
   [[nodiscard]] const EventLog& events() const { return events_; }

@@ -30,11 +30,12 @@ std::optional<std::pair<const proto::GroupConfig*, int>> FindCommandSlot(const C
 
 }  // namespace
 
-ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size)
+ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, ErasureScheme default_scheme)
     : context_(context),
       loop_(context.runtime.loop),
       controller_(controller),
-      group_former_(context, controller, group_size) {
+      default_scheme_(default_scheme),
+      group_former_(context, controller) {
   AddRoute("GET", {"/v1/status", {}, {"current"}}, [this](const ApiCall& call) {
     if (call.GetParameter("current") != "true") return ReplyWithStatus(call);
     RunWithCurrentState(call, [this, call] {
@@ -42,7 +43,8 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
       is_current ? ReplyWithStatus(call) : call.Fail(ForwardError(is_current));
     });
   });
-  AddCommandRoute("POST", {"/v1/groups", {"count"}}, std::bind_front(&ClusterRoutes::FormGroups, this));
+  AddCommandRoute("POST", {"/v1/groups", {"count", "group_size", "parity_count"}},
+                  std::bind_front(&ClusterRoutes::FormGroups, this));
   AddCommandRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
   AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
 
@@ -230,8 +232,14 @@ void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
 void ClusterRoutes::FormGroups(const ApiCall& call, uint64_t command) {
   const auto target_count = call.GetField<uint32_t>("count");
   if (!target_count) return call.Fail(ForwardError(target_count));
-  RunWithCurrentState(call, [this, call, target_count, command] {
-    group_former_.FormGroups(*target_count, command, [call](const Result<size_t>& group_count) {
+  const auto group_size = call.GetField<uint32_t>("group_size", default_scheme_.group_size());
+  if (!group_size) return call.Fail(ForwardError(group_size));
+  const auto parity_count = call.GetField<uint32_t>("parity_count", default_scheme_.parity_count());
+  if (!parity_count) return call.Fail(ForwardError(parity_count));
+  const auto scheme = MakeErasureScheme(*group_size, *parity_count);
+  if (!scheme) return call.Fail(ForwardError(scheme));
+  RunWithCurrentState(call, [this, call, request = GroupFormer::Request{*target_count, *scheme, command}] {
+    group_former_.FormGroups(request, [call](const Result<size_t>& group_count) {
       group_count ? call.Reply({{"count", *group_count}}) : call.Fail(ForwardError(group_count));
     });
   });

@@ -9,7 +9,8 @@ namespace stripecast {
 // The administrator's HTTP routes for status, groups, nodes and head-ends. Changes to a group run on its owner.
 class ClusterRoutes {
  public:
-  ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size);
+  // New groups get `default_scheme` unless their request has another.
+  ClusterRoutes(HeadendContext context, ClusterController& controller, ErasureScheme default_scheme);
 
  private:
   using GroupPlanner = std::function<Result<GroupChange>(const GroupView&)>;
@@ -41,6 +42,7 @@ class ClusterRoutes {
   HeadendContext context_;
   EventLoop& loop_;
   ClusterController& controller_;
+  ErasureScheme default_scheme_;
   GroupFormer group_former_;
   GatewayRegistry gateways_{context_};
   TaskGroup retirements_;

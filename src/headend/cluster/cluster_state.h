@@ -98,6 +98,7 @@ struct ClusterState {
   const KeyRing* keys = nullptr;
   std::function<WallTime()> get_wall_time;
   TimePoint start_time;
+  uint32_t reserved_faults = 0;  // See HeadendOptions.
   ClusterRecords records;
   bool is_metadata_available = false;
   TimePoint last_read_time;        // Of `records` from etcd.

@@ -136,11 +136,15 @@ Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
     if (HasSlot(irreplaceable_mask, slot)) irreplaceable_slots.push_back(slot);
   }
+  const GroupLayout layout = GetGroupLayout(group.config);
   const bool has_capacity = group.IsReadable() && !group.config.is_draining();
   std::map<std::string, uint32_t> refusal_counts;
   for (const auto& refusals : group.admission.recent_refusals()) refusal_counts[refusals.resource()] = refusals.count();
   return {{"group", group.config.group()},
           {"size", group.config.slots_size()},
+          {"parity_count", layout.scheme().parity_count()},
+          {"reserved_faults", layout.reserved_fault_count()},
+          {"tolerable_faults", group.CountTolerableFaults()},
           {"version", group.config.version()},
           {"owner", group.config.owner().name()},
           {"term", group.config.owner().term()},
@@ -195,6 +199,19 @@ void SetLabelledGauges(prometheus::Registry& metrics, const std::string& name, c
                        const std::string& label, const std::map<std::string_view, int>& counts) {
   auto& family = prometheus::BuildGauge().Name("stripecast_" + name).Help(help).Register(metrics);
   for (const auto& [value, count] : counts) family.Add({{label, std::string(value)}}).Set(count);
+}
+
+void SetToleranceGauges(prometheus::Registry& metrics, const ClusterView& view) {
+  auto builder = prometheus::BuildGauge()
+                     .Name("stripecast_group_tolerable_faults")
+                     .Help("How many more faulty nodes the group survives");
+  metrics.Remove(builder.Register(metrics));  // Drops the series of removed groups.
+  auto& family = builder.Register(metrics);
+  for (const auto& [index, group] : view.GetGroups()) {
+    const uint32_t parity_count = GetErasureScheme(group.config).parity_count();
+    family.Add({{"group", std::to_string(index)}, {"parity_count", std::to_string(parity_count)}})
+        .Set(group.CountTolerableFaults());
+  }
 }
 
 }  // namespace
@@ -263,6 +280,7 @@ void UpdateClusterMetrics(const ClusterState& state, const ViewPublisher& view, 
     without_spare_count += group.has_spare ? 0 : 1;
   }
   SetLabelledGauges(metrics, "cluster_groups", "Groups of the whole cluster", "redundancy", group_counts);
+  SetToleranceGauges(metrics, view);
   GetGauge(metrics, "cluster_groups_without_spare", "Groups that no live spare could join").Set(without_spare_count);
   GetGauge(metrics, "cluster_viewers", "Admitted viewers of the whole cluster").Set(viewer_count);
   GetStalledViewerGauge(metrics).Set(stalled_count);

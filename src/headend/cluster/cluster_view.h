@@ -51,6 +51,10 @@ struct GroupView {
   [[nodiscard]] bool CanTolerate(SlotMask faulty_slots) const {
     return GetErasureScheme(config).CanTolerate(faulty_slots);
   }
+  // Returns how many more slots can fail without a loss or an interruption.
+  [[nodiscard]] uint32_t CountTolerableFaults() const {
+    return GetErasureScheme(config).CountTolerableFaults(GetUnreliableSlots());
+  }
   // Returns 0 if the group has full redundancy.
   [[nodiscard]] SlotMask GetUnreliableSlots() const { return GetFaultySlots() | unverified_slots; }
 };

@@ -13,7 +13,8 @@ GroupChange::GroupChange(proto::GroupConfig current, std::string type, std::stri
   config.set_version(config.version() + 1);
 }
 
-void GroupChange::SetOwner(const proto::HeadendRecord& headend) {
+void GroupChange::SetOwner(const proto::HeadendRecord& headend, uint32_t reserved_faults) {
+  config.set_reserved_faults(reserved_faults);
   proto::GroupOwner& owner = *config.mutable_owner();
   owner.set_name(headend.name());
   owner.set_instance_id(headend.instance_id());

@@ -15,7 +15,8 @@ struct GroupChange {
   GroupChange(proto::GroupConfig current, std::string type, std::string_view description);
 
   // Starts a new term under `headend`.
-  void SetOwner(const proto::HeadendRecord& headend);
+  // Admission reads `reserved_faults` when a term begins, so it changes only here.
+  void SetOwner(const proto::HeadendRecord& headend, uint32_t reserved_faults);
   // Gives `slot` to `node` under a new epoch. Its previous holder, if any, becomes a former holder.
   void AssignSlot(int slot, const proto::NodeProperties& node, bool is_eviction = false);
 

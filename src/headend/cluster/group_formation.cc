@@ -74,9 +74,9 @@ Result<std::vector<std::vector<proto::NodeProperties>>> SelectGroupMembers(std::
   return groups;
 }
 
-Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size_t missing_count, size_t group_size,
+Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size_t missing_count, ErasureScheme scheme,
                                   uint64_t group_id) {
-  const auto groups = SelectGroupMembers(state.GetSpares(now), missing_count, group_size);
+  const auto groups = SelectGroupMembers(state.GetSpares(now), missing_count, scheme.group_size());
   if (!groups) {
     const Result<> known = state.CheckSparesAreKnown(now);
     return known ? ForwardError(groups) : ForwardError(known);
@@ -90,12 +90,15 @@ Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size
   proto::GroupConfig empty_config;
   empty_config.set_group(index);
   empty_config.set_group_id(group_id);
-  GroupChange change(empty_config, "group_formed", fmt::format("formed with {} nodes", group_size));
+  empty_config.set_parity_count(scheme.parity_count());
+  GroupChange change(
+      empty_config, "group_formed",
+      fmt::format("formed with {} nodes as {}+{}", scheme.group_size(), scheme.data_count(), scheme.parity_count()));
   for (const proto::NodeProperties& node : groups->front()) {
     change.config.add_slots();
     change.AssignSlot(change.config.slots_size() - 1, node);
   }
-  change.SetOwner(SelectNewOwner(state, now));
+  change.SetOwner(SelectNewOwner(state, now), state.reserved_faults);
   return change;
 }
 

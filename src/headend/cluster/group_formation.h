@@ -15,7 +15,7 @@ Result<std::vector<std::vector<proto::NodeProperties>>> SelectGroupMembers(std::
 
 // Returns the first of `missing_count` new groups, owned by the live head-end that has the fewest. Fails unless the
 // spares suffice for all of them.
-Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size_t missing_count, size_t group_size,
+Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size_t missing_count, ErasureScheme scheme,
                                   uint64_t group_id);
 
 }  // namespace stripecast

@@ -17,14 +17,14 @@ bool HasSameMembers(const proto::GroupConfig& first, const proto::GroupConfig& s
 
 }  // namespace
 
-void GroupFormer::FormGroups(uint32_t target_count, uint64_t command, Completion<size_t> done) {
-  formations_.AddTask(RunFormation(target_count, command, std::move(done)));
+void GroupFormer::FormGroups(Request request, Completion<size_t> done) {
+  formations_.AddTask(RunFormation(request, std::move(done)));
 }
 
-Task<> GroupFormer::RunFormation(uint32_t target_count, uint64_t command, Completion<size_t> done) {
+Task<> GroupFormer::RunFormation(Request request, Completion<size_t> done) {
   const ClusterState& state = controller_.state();
   Result<> result = co_await CallAsync(controller_.group_guards().guard_formation);
-  while (result && state.GetGroupConfigs().size() < target_count) result = co_await FormGroup(target_count, command);
+  while (result && state.GetGroupConfigs().size() < request.target_count) result = co_await FormGroup(request);
   const size_t group_count = state.GetGroupConfigs().size();
   if (result) result = co_await CallAsync(controller_.group_guards().guard_formation);
   if (result && state.GetGroupConfigs().size() < group_count) result = MakeChangedError();
@@ -32,13 +32,13 @@ Task<> GroupFormer::RunFormation(uint32_t target_count, uint64_t command, Comple
   co_return {};
 }
 
-Task<> GroupFormer::FormGroup(uint32_t target_count, uint64_t command) {
+Task<> GroupFormer::FormGroup(Request request) {
   const uint64_t group_id = std::max<uint64_t>(context_.runtime.loop.GenerateRandom(), 1);
-  const Result<GroupChange> proposal = PlanGroup(target_count, command, group_id);
+  const Result<GroupChange> proposal = PlanGroup(request, group_id);
   if (!proposal) co_return ForwardError(proposal);
   Result<> result = co_await SendReservations(proposal->config, /*is_release=*/false);
   // A commit is conditional on the present records, so its plan must be made from them.
-  const Result<GroupChange> change = PlanGroup(target_count, command, group_id);
+  const Result<GroupChange> change = PlanGroup(request, group_id);
   if (result && change && HasSameMembers(change->config, proposal->config)) {
     result = co_await CallAsync(&ClusterController::CommitChange, controller_, *change);
     if (result) co_return result;
@@ -49,20 +49,21 @@ Task<> GroupFormer::FormGroup(uint32_t target_count, uint64_t command) {
   co_return result ? MakeChangedError() : MakeCommitError(result.error());
 }
 
-Result<GroupChange> GroupFormer::PlanGroup(uint32_t target_count, uint64_t command, uint64_t group_id) const {
+Result<GroupChange> GroupFormer::PlanGroup(Request request, uint64_t group_id) const {
   const ClusterState& state = controller_.state();
   const TimePoint now = context_.runtime.loop.Now();
   const size_t group_count = state.GetGroupConfigs().size();
-  if (group_count >= target_count) return MakeChangedError();
+  if (group_count >= request.target_count) return MakeChangedError();
   for (const proto::GroupEntry& entry : state.get_catalog_stamp().groups()) {
-    if (auto ordered = CheckCommandOrder(command, entry.removal_command()); !ordered) return ForwardError(ordered);
+    if (auto ordered = CheckCommandOrder(request.command, entry.removal_command()); !ordered)
+      return ForwardError(ordered);
     // This head-end has read a removal in the records, but not yet its command number in the stamp.
     const proto::GroupConfig* config = state.records.FindGroup(entry.group());
     if (!entry.is_removed() && config != nullptr && config->slots().empty()) return MakeChangedError();
   }
   // The other nodes of a group that etcd has lost may still look like spares.
   if (const auto complete = state.CheckNoGroupIsMissing(now); !complete) return ForwardError(complete);
-  return PlanNextGroup(state, now, target_count - group_count, group_size_, group_id);
+  return PlanNextGroup(state, now, request.target_count - group_count, request.scheme, group_id);
 }
 
 Task<> GroupFormer::SendReservations(proto::GroupConfig config, bool is_release) {

@@ -8,22 +8,26 @@ namespace stripecast {
 // group whose commit etcd has lost. Not thread-safe.
 class GroupFormer {
  public:
-  GroupFormer(HeadendContext context, ClusterController& controller, uint32_t group_size)
-      : context_(context), controller_(controller), group_size_(group_size) {}
+  struct Request {
+    uint32_t target_count = 0;
+    ErasureScheme scheme;  // Of the new groups.
+    uint64_t command = 0;
+  };
+
+  GroupFormer(HeadendContext context, ClusterController& controller) : context_(context), controller_(controller) {}
 
   // Forms groups until there are `target_count`, and returns their number. Fails if a command after `command` has
   // removed one.
-  void FormGroups(uint32_t target_count, uint64_t command, Completion<size_t> done);
+  void FormGroups(Request request, Completion<size_t> done);
 
  private:
-  Task<> RunFormation(uint32_t target_count, uint64_t command, Completion<size_t> done);
-  Task<> FormGroup(uint32_t target_count, uint64_t command);
-  [[nodiscard]] Result<GroupChange> PlanGroup(uint32_t target_count, uint64_t command, uint64_t group_id) const;
+  Task<> RunFormation(Request request, Completion<size_t> done);
+  Task<> FormGroup(Request request);
+  [[nodiscard]] Result<GroupChange> PlanGroup(Request request, uint64_t group_id) const;
   Task<> SendReservations(proto::GroupConfig config, bool is_release);
 
   HeadendContext context_;
   ClusterController& controller_;
-  uint32_t group_size_;
   TaskGroup formations_;
 };
 

@@ -25,6 +25,15 @@ Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wa
   return {};
 }
 
+// Replacing a faulty slot costs no redundancy, and needs only that parity can rebuild it.
+bool IsFaultyAndRebuildable(const GroupView& group, int slot, WallTime wall_time) {
+  SlotMask missing_slots = group.GetUnreliableSlots();
+  for (int other = 0; other < group.config.slots_size(); ++other) {
+    if (GetMaintenanceEnd(group, other) > wall_time) missing_slots |= GetSlotBit(other);
+  }
+  return HasSlot(group.GetFaultySlots(), slot) && group.CanTolerate(missing_slots);
+}
+
 // The group could answer no read until a spare had copied the records of one of the former holders.
 Result<> CheckRecordsRemain(const GroupView& group, int slot) {
   const uint32_t copy_count = GetQuorumPolicy(group.config).GetPositionCopyCount();
@@ -76,8 +85,10 @@ Result<GroupChange> PlanReplacement(const ClusterState& state, const GroupView& 
     return MakeError(ErrorCode::kFailedPrecondition, "cannot replace {}: {}", group.config.slots(slot).node_name(),
                      DescribeIrreplaceableSlot(group, slot));
   }
-  if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, state.get_wall_time()); !healthy && !is_forced)
-    return ForwardError(healthy);
+  if (!is_forced && !IsFaultyAndRebuildable(group, slot, state.get_wall_time())) {
+    if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, state.get_wall_time()); !healthy)
+      return ForwardError(healthy);
+  }
   if (const auto checked = CheckRecordsRemain(group, slot); !checked) return ForwardError(checked);
   const std::vector<Spare> spares = state.GetSpares(now);
   const Spare* spare = FindSpare(group, slot, spares);

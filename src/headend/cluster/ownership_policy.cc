@@ -35,7 +35,7 @@ std::vector<std::string> SelectEligibleHeadends(const ClusterState& state, TimeP
 GroupChange TakeGroup(const ClusterState& state, const proto::GroupConfig& config) {
   GroupChange change(config, "owner_changed",
                      state.self.name() + " replaces " + config.owner().name() + " as the owner");
-  change.SetOwner(state.self);
+  change.SetOwner(state.self, state.reserved_faults);
   return change;
 }
 
@@ -171,7 +171,7 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     change.config.set_version(version + kAdoptionIncrement);
     change.config.mutable_owner()->set_term(std::max(config->owner().term(), recorded->owner().term()) +
                                             kAdoptionIncrement);
-    change.SetOwner(state.self);
+    change.SetOwner(state.self, state.reserved_faults);
   }
   return changes;
 }

@@ -49,9 +49,10 @@ bool CompletesSooner(const GroupView& group, int slot, const proto::FormerHolder
            group.slots[slot].status.storage().has_known_damage() && !former.was_rebuilding() &&
            !storage.has_known_damage() && storage.stored_bytes() > 0;
   }
+  const bool is_peer_suspected = (group.suspected_slots & ~GetSlotBit(slot)) != 0;
   const bool has_more_data = storage.stored_bytes() > group.slots[slot].status.storage().stored_bytes();
   // The present holder's bytes may be those of new copies, which the group's own titles do not need.
-  if (!CanRebuild(group, slot, group.suspected_slots)) {
+  if (is_peer_suspected && !CanRebuild(group, slot, group.suspected_slots | group.unrebuilt_slots)) {
     return has_more_data || (!former.was_rebuilding() && storage.stored_bytes() > 0);
   }
   return has_more_data && !former.is_evicted() && !report.is_lagging() && !storage.has_known_damage();
@@ -180,8 +181,9 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
         std::popcount(report->connected_slots()) < GetMajority(group.config.slots_size())) {
       continue;
     }
-    // A failed disk may still be readable, which helps only while another node is down.
-    if (report->has_failed_disk() && (group.suspected_slots & group.unreachable_slots) == 0) continue;
+    // A failed disk may still be readable, which helps only while as many nodes are down as there are parities.
+    const SlotMask down_slots = group.suspected_slots & group.unreachable_slots;
+    if (report->has_failed_disk() && GetErasureScheme(group.config).CountTolerableFaults(down_slots) > 0) continue;
     const bool is_preferred = CompletesSooner(group, slot, former, *report);
     if (!is_preferred && (!IsReplacementDue(group, slot) || IsNeededByRestoredNodes(group, slot))) continue;
     GroupChange change = StartSlotChange(group, slot, "slot_returned", node->name() + " is reinstated");
@@ -212,7 +214,7 @@ std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& gr
   const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
   // The report may have expired since the view was made.
   const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, now_);
-  if (!CanRebuild(group, slot, group.GetFaultySlots()) || group.unreachable_slots != 0 ||
+  if (!CanRebuild(group, slot, group.GetFaultySlots()) || HasSlot(group.unreachable_slots, slot) ||
       failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
       wall_time_ < GetMaintenanceEnd(group, slot) || report == nullptr ||
       report->config_version() < assignment.epoch() ||

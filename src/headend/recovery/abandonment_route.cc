@@ -108,19 +108,19 @@ Task<GroupIndex> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) 
 }
 
 std::optional<proto::FileRetention> AbandonmentRoute::PlanFileRetention(GroupIndex index, SlotMask live_slots) const {
-  // The other slots may have every title if the group can do without the live ones.
   const GroupView* group = context_.cluster.FindGroup(index);
-  if (!(group != nullptr ? GetErasureScheme(group->config) : ErasureScheme()).CanTolerate(live_slots))
-    return std::nullopt;
+  ErasureScheme scheme = group != nullptr ? GetErasureScheme(group->config) : ErasureScheme();
   proto::FileRetention retention;
   const ClusterState& state = controller_.state();
   for (const NodeId id : state.nodes | std::views::keys) {
     const proto::NodeReport* report = state.FindReport(id, context_.loop.Now());
     if (report != nullptr && !report->is_spare() && report->group() == index) {
       retention.add_exempt_node_ids(report->node_id());
+      if (group == nullptr && report->has_config()) scheme = GetErasureScheme(report->config());
     }
   }
-  return retention;
+  // The other slots may have every title if the group can do without the live ones.
+  return scheme.CanTolerate(live_slots) ? std::optional(retention) : std::nullopt;
 }
 
 Task<SlotMask> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_slots) {

@@ -13,8 +13,8 @@ namespace {
 constexpr double kImmediateBatchesPerSecond = 10;
 constexpr double kMaxImmediateBatchCount = 4;
 constexpr Duration kBatchInterval = 10ms;
-// A write that fences no ticket goes to one node more than a quorum, and to the rest only after this delay.
-// One faulty node costs no time, and a shorter delay would double the load of nodes that are merely busy.
+// A write that fences no ticket goes to a quorum and one node for each parity, and to the rest only after this delay.
+// A tolerated fault costs no time, and a shorter delay would double the load of nodes that are merely busy.
 constexpr Duration kHedgeDelay = 200ms;
 constexpr Duration kNodeTimeout = 2s;
 // A viewer's periodic report is on one node fewer than a quorum if it has not yet noticed a fault. A read that has its
@@ -266,7 +266,9 @@ void PositionQuorum::FlushWrites() {
         }
       }));
 
-  const size_t first_count = std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : write_quorum + 1;
+  const size_t first_count = std::ranges::any_of(writes_.records(), FencesTickets)
+                                 ? group_size
+                                 : write_quorum + GetErasureScheme(view.config).parity_count();
   const auto write = std::make_shared<PendingWrite>(
       std::exchange(writes_, {}), ListAddresses(view, context_.loop.GenerateRandom() % group_size), std::move(counter));
   write->hedge_timer = context_.loop.CreateTimer(lifetime_.Bind(

@@ -88,6 +88,7 @@ Task<proto::ReplicaLocation> LocateReplica(RpcClient& client, const proto::Repli
   *location.mutable_replica() = replica;
   proto::GroupConfig& group = *location.mutable_group();
   group.set_group(replica.group());
+  group.set_parity_count(replica.parity_count());
   group.mutable_file_retention();
   for (SlotIndex slot = 0; slot < replica.group_size(); ++slot) {
     std::map<std::string, Task<Buffer>> calls;

@@ -63,7 +63,10 @@ bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging, b
     return slot == own_slot_ ? has_own_disk_failed : peers_[slot].health && peers_[slot].health->has_failed_disk;
   });
   SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
-  if (suspected_slots == 0 && failed_disk_slots != 0) suspected_slots = GetSlotBit(std::countr_zero(failed_disk_slots));
+  for (SlotMask candidates : {lagging_slots, failed_disk_slots}) {
+    for (; candidates != 0 && scheme_.CountTolerableFaults(suspected_slots) > 0; candidates &= candidates - 1)
+      suspected_slots |= GetSlotBit(std::countr_zero(candidates));
+  }
   for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
     if (HasSlot(unreachable_slots, slot)) peers_[slot].last_unreachable_time = now;
     auto& start_time = peers_[slot].suspicion_start_time;

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "erasure/erasure_scheme.h"
 #include "protocol/node_status.pb.h"
 
 namespace stripecast {
@@ -25,14 +26,16 @@ struct PeerHealth {
 // A peer is silent after four intervals without a heartbeat (0.6 to 0.8 s). Intervals are counted, not measured, so a
 // pause of this process counts as one. A link is down if either end finds the other silent, which covers one-way
 // partitions. A slot is suspected if its links to a majority of the group are down. Only this node and the peers that
-// it hears vote, so a node that is itself partitioned suspects no one. While no slot is unreachable, lagging slots are
-// suspected instead: viewers can exclude only one, and a slow node serves them better than a dead one. While none lags
-// either, the first slot with a failed disk is suspected: such a disk may still be readable.
+// it hears vote, so a node that is itself partitioned suspects no one. Viewers can exclude only as many slots as
+// the group has parities, and a slow node serves them better than a dead one. Beside an unreachable slot, lagging slots
+// are therefore suspected only up to that number. Slots with a failed disk come last: such a disk may still be
+// readable.
 class FailureDetector {
  public:
   FailureDetector() = default;
   // `own_slot` is nullopt for a former holder, which has no vote.
-  FailureDetector(uint32_t group_size, std::optional<SlotIndex> own_slot) : peers_(group_size), own_slot_(own_slot) {}
+  FailureDetector(ErasureScheme scheme, std::optional<SlotIndex> own_slot)
+      : scheme_(scheme), peers_(scheme.group_size()), own_slot_(own_slot) {}
 
   void RecordHeartbeat(SlotIndex slot, const PeerHealth& health);
   // Call once for each kHeartbeatInterval.
@@ -67,6 +70,7 @@ class FailureDetector {
   template <typename Predicate>
   [[nodiscard]] SlotMask SelectSlots(Predicate predicate) const;
 
+  ErasureScheme scheme_;
   std::vector<Peer> peers_;
   std::optional<SlotIndex> own_slot_;
   SlotMask suspected_slots_ = 0;

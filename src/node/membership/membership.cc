@@ -214,7 +214,7 @@ class MembershipImpl final : public Membership {
     if (slot_) CopyAddresses(properties_, *config_.mutable_slots(static_cast<int>(*slot_)));
     if (previous.group_id() != config_.group_id() || previous.slots_size() != config_.slots_size() ||
         previous_slot != slot_) {
-      detector_ = FailureDetector(config_.slots_size(), slot_);
+      detector_ = FailureDetector(GetErasureScheme(config_), slot_);
       election_ = SlotElection(properties_.internal_address());
       return;
     }

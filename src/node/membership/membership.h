@@ -54,7 +54,7 @@ class Membership {
   virtual void SetLoad(const proto::NodeLoad& load) = 0;
   // Of the peers that are heard and not suspected.
   [[nodiscard]] virtual std::vector<proto::NodeLoad> ListPeerLoads() const = 0;
-  // While set, this node and every peer that hears it count its slot as suspected, unless another is unreachable.
+  // While set, this node and every peer that hears it count its slot as suspected, unless too many others are.
   virtual void SetLagging(bool is_lagging) = 0;
 };
 

@@ -1,6 +1,9 @@
 #include "node/push/crowd_spread.h"
 
 #include <algorithm>
+#include <array>
+
+#include "erasure/reconstruction_plan.h"
 
 namespace stripecast {
 namespace {
@@ -11,11 +14,8 @@ constexpr Duration kBinDuration = 50ms;
 // Streams that are further from a phase do not affect it.
 constexpr Duration kMaxDistance = 120s;
 
-// The slots that send a unit: the one that stores it, and the one that sends its reconstruction.
-struct Senders {
-  SlotIndex storing_slot = 0;
-  SlotIndex parity_slot = 0;
-};
+// The slots that send a unit: the one that stores it, and then those that send its reconstruction.
+using Senders = std::array<SlotIndex, 1 + kMaxParityCount>;
 
 // The fluid queue of one node, in seconds of its work.
 struct NodeQueue {
@@ -26,13 +26,13 @@ struct NodeQueue {
 
 // Each unit loads its sender evenly for `spread`, from when the first stream needs it.
 bool FitsBacklog(const ReplicaLayout& replica, const CrowdLoad& load, std::span<const Senders> senders,
-                 SlotIndex failed_slot, Duration spread) {
+                 SlotMask failed_slots, Duration spread) {
   const Timeline& timeline = replica.manifest.timeline;
   const double share_per_byte = static_cast<double>(load.stream_count) / load.node_bytes_per_second / ToSeconds(spread);
   std::vector<NodeQueue> queues(replica.map.scheme.group_size(), {.growth_rate = -load.available_share});
   const auto change_load = [&](UnitIndex unit, Duration time, double sign) {
-    const auto [storing_slot, parity_slot] = senders[unit - load.first_unit];
-    NodeQueue& queue = queues[storing_slot == failed_slot ? parity_slot : storing_slot];
+    const auto has_failed = [failed_slots](SlotIndex slot) { return HasSlot(failed_slots, slot); };
+    NodeQueue& queue = queues[*std::ranges::find_if_not(senders[unit - load.first_unit], has_failed)];
     const Duration elapsed = time - std::exchange(queue.update_time, time);
     queue.backlog_s = std::max(0.0, queue.backlog_s + (queue.growth_rate * ToSeconds(elapsed)));
     queue.growth_rate += sign * share_per_byte * replica.manifest.unit_lengths[unit];
@@ -55,13 +55,13 @@ Duration ComputeCrowdSpread(const ReplicaLayout& replica, const CrowdLoad& load,
   const StripeMap& map = replica.map;
   std::vector<Senders> senders;
   for (UnitIndex unit = load.first_unit; unit < map.unit_count; ++unit) {
-    senders.push_back({map.GetSlot(PieceId::ForUnit(unit)), map.GetSlot(PieceId::ForParity(map.GetStripe(unit)))});
+    senders.push_back({map.GetSlot(PieceId::ForUnit(unit))});
+    std::ranges::copy(ListAlternateSenders(map, unit), senders.back().begin() + 1);
   }
+  const std::vector<SlotMask> fault_sets = map.scheme.ListFaultSets(load.fault_count);
   for (Duration spread = kMinSpread; spread < max_spread; spread = FromSeconds(kSpreadGrowth * ToSeconds(spread))) {
-    SlotIndex failed_slot = 0;
-    while (failed_slot < map.scheme.group_size() && FitsBacklog(replica, load, senders, failed_slot, spread))
-      ++failed_slot;
-    if (failed_slot == map.scheme.group_size()) return spread;
+    const auto fits = [&](SlotMask failed_slots) { return FitsBacklog(replica, load, senders, failed_slots, spread); };
+    if (std::ranges::all_of(fault_sets, fits)) return spread;
   }
   return std::max(max_spread, kMinSpread);
 }

@@ -15,10 +15,11 @@ struct CrowdLoad {
   double node_bytes_per_second = 0;
   double available_share = 1;  // Of each node's rate.
   Duration max_backlog{};
+  uint32_t fault_count = 1;
 };
 
 // Returns about the shortest range, up to `max_spread`, over which evenly spaced phases keep every node within
-// `max_backlog` until the end of the title, under each single failure.
+// `max_backlog` until the end of the title, under each failure of `fault_count` slots.
 Duration ComputeCrowdSpread(const ReplicaLayout& replica, const CrowdLoad& load, Duration max_spread);
 
 // Returns the least delay with which one more stream conforms to a token bucket over phases, or `max_delay` if no lower

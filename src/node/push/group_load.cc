@@ -4,9 +4,9 @@
 
 namespace stripecast {
 
-GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_slot_suspected) {
+GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_reserve_in_use) {
   const auto affects_group = [&](auto predicate) {
-    return std::ranges::count_if(loads, predicate) > (is_slot_suspected ? 0 : 1);
+    return std::ranges::count_if(loads, predicate) > (is_reserve_in_use ? 0 : 1);
   };
   const auto is_slow = [](const proto::NodeLoad& load) { return load.capacity_share() < kMinCapacityShare; };
   GroupLoad group{.is_late = affects_group(&proto::NodeLoad::is_late),

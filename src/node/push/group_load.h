@@ -13,7 +13,7 @@ constexpr double kMinCapacityShare = 0.85;
 
 // What a node concludes from the loads in its group's heartbeats. All nodes reach the same conclusions.
 struct GroupLoad {
-  // Work is late, and excluding one slot would not help: several nodes are late, or a slot is already suspected.
+  // Work is late, and excluding one slot would not help: several nodes are late, or the reserve is in use.
   bool is_late = false;
   // In the same sense, the group is short of capacity.
   bool is_short_of_capacity = false;
@@ -27,7 +27,7 @@ struct GroupLoad {
   AdmissionTime admission_cutoff = kNoCutoff;
 };
 
-// `loads` are those of the slots that are not suspected.
-GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_slot_suspected);
+// `loads` are those of the slots that are not suspected. See GroupLayout::IsReserveInUse.
+GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_reserve_in_use);
 
 }  // namespace stripecast

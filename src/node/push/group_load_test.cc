@@ -18,18 +18,18 @@ std::vector<proto::NodeLoad> MakeLoads(const std::vector<AdmissionTime>& cutoffs
 }
 
 TEST(GroupLoadTest, OneSlowNodeIsLeftToFailover) {
-  const GroupLoad group = SummarizeGroupLoad(MakeLoads({10}), /*is_slot_suspected=*/false);
+  const GroupLoad group = SummarizeGroupLoad(MakeLoads({10}), /*is_reserve_in_use=*/false);
   EXPECT_FALSE(group.is_late);
   EXPECT_FALSE(group.is_short_of_capacity);
   EXPECT_EQ(group.admission_cutoff, kNoCutoff);
 }
 
 TEST(GroupLoadTest, OneSlowNodeShedsLoadWhileAnotherIsSuspected) {
-  EXPECT_EQ(SummarizeGroupLoad(MakeLoads({10}), /*is_slot_suspected=*/true).admission_cutoff, 10);
+  EXPECT_EQ(SummarizeGroupLoad(MakeLoads({10}), /*is_reserve_in_use=*/true).admission_cutoff, 10);
 }
 
 TEST(GroupLoadTest, SlowNodesAgreeOnTheStrictestCutoff) {
-  const GroupLoad group = SummarizeGroupLoad(MakeLoads({30, 10, 20, 40, 50}), /*is_slot_suspected=*/false);
+  const GroupLoad group = SummarizeGroupLoad(MakeLoads({30, 10, 20, 40, 50}), /*is_reserve_in_use=*/false);
   EXPECT_TRUE(group.is_late);
   EXPECT_TRUE(group.is_short_of_capacity);
   EXPECT_EQ(group.admission_cutoff, 10);

@@ -86,15 +86,16 @@ void HealthMonitor::CheckViewerReachability(TimePoint now) {
 void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {
   const SlotMask own_slot = membership_.GetSlot().transform(GetSlotBit).value_or(0);
   const SlotMask suspected_slots = membership_.GetSuspectedSlots();
+  const GroupLayout layout = GetGroupLayout(membership_.GetGroupConfig());
   std::vector<proto::NodeLoad> peer_loads = membership_.ListPeerLoads();
   detector_.Update({.load = load,
                     .peer_loads = peer_loads,
                     .is_suspected = membership_.GetLastSuspicionTime() >= std::exchange(update_time_, now),
-                    .is_peer_suspected = (suspected_slots & ~own_slot) != 0},
+                    .can_be_excluded = layout.scheme().CountTolerableFaults(suspected_slots & ~own_slot) > 0},
                    now);
 
-  // While its viewers exclude another slot, they need all of this node.
-  const bool is_needed = suspected_slots != 0 && (suspected_slots & own_slot) == 0;
+  // While its viewers exclude as many other slots as admission has reserved for, they need all of this node.
+  const bool is_needed = layout.IsReserveInUse(suspected_slots) && (suspected_slots & own_slot) == 0;
   // A node that has just been replaced may have heard only from its successor, which sends nothing yet.
   const int min_peer_count = own_slot != 0 ? 1 : GetMajority(membership_.GetGroupConfig().slots_size());
   if (!detector_.NeedsProbe(now) || std::ssize(peer_loads) < min_peer_count || is_needed) return;

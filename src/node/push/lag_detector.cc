@@ -45,9 +45,9 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
   const auto steady_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
     return peer.pause_share() < kMaxPeerPauseRatio * load.pause_share();
   });
-  // Viewers can exclude only one slot, and this one serves them better than a suspected peer does.
+  // This node serves viewers better than a suspected peer does.
   has_frequent_pauses_ = load.pause_share() > (has_frequent_pauses_ ? kRecoveredPauseShare : kMaxPauseShare) &&
-                         !conditions.is_peer_suspected &&
+                         conditions.can_be_excluded &&
                          (has_frequent_pauses_ || 2 * steady_peer_count > std::ssize(conditions.peer_loads));
   if (is_lagging_) return;
   const auto healthy_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
@@ -55,7 +55,7 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
            peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
   });
   is_lagging_ = load.backlog_s() > kMinBacklogSeconds && load.capacity_share() < kMaxCapacityShare &&
-                2 * healthy_peer_count > std::ssize(conditions.peer_loads) && !conditions.is_peer_suspected &&
+                2 * healthy_peer_count > std::ssize(conditions.peer_loads) && conditions.can_be_excluded &&
                 WouldExclusionHelp(load, conditions.peer_loads);
   if (is_lagging_ || conditions.is_suspected) probe_time_ = now + kProbeDelay;
 }

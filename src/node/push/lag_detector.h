@@ -7,9 +7,9 @@
 
 namespace stripecast {
 
-// Decides whether a node is slower than its viewers need: it has a backlog and is short of capacity, while no peer is
-// suspected and most have neither symptom. A node that is late at full speed is only overloaded, and excluding it would
-// add reconstruction traffic.
+// Decides whether a node is slower than its viewers need: it has a backlog and is short of capacity, while its group
+// can do without it and most peers have neither symptom. A node that is late at full speed is only overloaded, and
+// excluding it would add reconstruction traffic.
 //
 // An excluded node has no traffic and so no symptoms. It therefore lags until it passes a throughput probe. A node that
 // its group has suspected is probed too, because a slow link loses heartbeats only until the viewers have left.
@@ -20,7 +20,7 @@ class LagDetector {
     proto::NodeLoad load;
     std::span<const proto::NodeLoad> peer_loads;
     bool is_suspected = false;
-    bool is_peer_suspected = false;
+    bool can_be_excluded = true;  // The group tolerates one more fault besides its suspected peers.
   };
 
   void RecordProbe(bool has_passed);

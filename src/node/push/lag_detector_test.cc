@@ -43,7 +43,7 @@ TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainABacklog) {
         {slow_load_, slow_loads},
         {slow_load_, busy_loads},
         {slow_load_, slow_link_loads},
-        {.load = slow_load_, .peer_loads = healthy_loads_, .is_peer_suspected = true}}) {
+        {.load = slow_load_, .peer_loads = healthy_loads_, .can_be_excluded = false}}) {
     detector_.Update(conditions, kNow);
     EXPECT_FALSE(detector_.is_lagging());
   }
@@ -72,7 +72,7 @@ TEST_F(LagDetectorTest, FrequentPausesLagUnlessThePeersHaveThemToo) {
   EXPECT_FALSE(detector_.is_lagging());
   detector_.Update({load, healthy_loads_}, kNow);
   EXPECT_TRUE(detector_.is_lagging());
-  detector_.Update({.load = load, .peer_loads = healthy_loads_, .is_peer_suspected = true}, kNow);
+  detector_.Update({.load = load, .peer_loads = healthy_loads_, .can_be_excluded = false}, kNow);
   EXPECT_FALSE(detector_.is_lagging());
 }
 

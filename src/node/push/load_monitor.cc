@@ -103,7 +103,7 @@ void LoadMonitor::Update() {
   is_peer_late_ = std::ranges::any_of(loads, &proto::NodeLoad::is_late);
   const SlotMask suspected_slots = membership_.GetSuspectedSlots();
   if (const auto slot = membership_.GetSlot(); slot && !HasSlot(suspected_slots, *slot)) loads.push_back(load);
-  group_load_ = SummarizeGroupLoad(loads, suspected_slots != 0);
+  group_load_ = SummarizeGroupLoad(loads, GetGroupLayout(membership_.GetGroupConfig()).IsReserveInUse(suspected_slots));
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
   data_path_.disk_scheduler().SetSlackUse(ChooseSlackUse(load, loads.size()));
   if (!FindSheddingTime()) shedding_start_time_ = now;

@@ -33,7 +33,8 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
       share_(pacer.GetPlayedShare(replica) *
              GetDegradedCost(replica.map.scheme,
                              std::min(ticket.mirror_level(), replica.map.scheme.GetMaxMirrorLevel()),
-                             ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone)
+                             ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
+                             pacer.GetLayout(replica).reserved_fault_count())
                  .transfer_count) {
   pacer_.total_share_ += share_;
   if (ticket.delivery() != proto::Ticket::PUSH && ticket.delivery() != proto::Ticket::DIRECT) return;
@@ -137,7 +138,8 @@ Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimeP
                  .first_unit = member.replica_.manifest.timeline.FindUnit(playhead),
                  .node_bytes_per_second = node_bytes_per_second_,
                  .available_share = crowd_share + (margin_share * unreserved_share),
-                 .max_backlog = FromSeconds(std::max(margin_share * kMaxBacklogSeconds, kMinCrowdBacklogSeconds))};
+                 .max_backlog = FromSeconds(std::max(margin_share * kMaxBacklogSeconds, kMinCrowdBacklogSeconds)),
+                 .fault_count = GetLayout(member.replica_).reserved_fault_count()};
   const bool is_expired = now >= crowd.spread_expiry_time;
   if (is_expired || load.first_unit < crowd.load.first_unit ||
       size > kSpreadTolerance * static_cast<double>(crowd.load.stream_count)) {
@@ -157,7 +159,11 @@ Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimeP
 }
 
 double StartPacer::GetPlayedShare(const ReplicaLayout& replica) const {
-  return replica.bytes_per_second / node_bytes_per_second_ / replica.map.scheme.GetSurvivorCount();
+  return replica.bytes_per_second / node_bytes_per_second_ / GetLayout(replica).GetSurvivorCount();
+}
+
+GroupLayout StartPacer::GetLayout(const ReplicaLayout& replica) const {
+  return GroupLayout(replica.map.scheme, membership_.GetGroupConfig().reserved_faults());
 }
 
 }  // namespace stripecast

@@ -5,6 +5,8 @@
 
 #include "auth/ticket.pb.h"
 #include "base/callback.h"
+#include "erasure/group_layout.h"
+#include "node/membership/membership.h"
 #include "node/push/crowd_spread.h"
 #include "protocol/viewer.pb.h"
 
@@ -72,14 +74,17 @@ class StartPacer {
     TimePoint requested_phase_;
   };
 
-  explicit StartPacer(double node_bytes_per_second) : node_bytes_per_second_(node_bytes_per_second) {}
+  StartPacer(const Membership& membership, double node_bytes_per_second)
+      : membership_(membership), node_bytes_per_second_(node_bytes_per_second) {}
 
  private:
   void UpdatePacing(Crowd& crowd, const ReplicaLayout& replica) const;
   Duration ComputeDelay(const Member& member, Duration playhead, TimePoint now) const;
   // Returns the part of each survivor's link that one stream's own units take.
   [[nodiscard]] double GetPlayedShare(const ReplicaLayout& replica) const;
+  [[nodiscard]] GroupLayout GetLayout(const ReplicaLayout& replica) const;
 
+  const Membership& membership_;
   double node_bytes_per_second_;
   double total_share_ = 0;  // Of all members.
   std::map<ReplicaId, Crowd> crowds_;

@@ -66,7 +66,7 @@ def test_titles_whose_loss_is_excused_are_reported_as_unreadable(tmp_path: Path)
     assert (report["lost_titles"], report["unreadable_titles"]) == (0, 3)
 
 
-@pytest.mark.parametrize("key", ["cluster.parity_count=2", "cluster.gateway_cache_mib=64"])
+@pytest.mark.parametrize("key", ["cluster.gateway_cache_mib=64"])
 def test_key_of_a_missing_feature_is_refused(tmp_path: Path, key: str) -> None:
     command = make_runner_command(tmp_path, "small_node_loss", f"--set=scenario.{key}")
     result = subprocess.run(command, capture_output=True, text=True)

@@ -72,7 +72,7 @@ struct ControlPlane::HeadendProcess : RpcProcess {
         api(process.runtime(), *http, plane.keys_),
         context{process.runtime(), store, plane.keys_, *server, *client, api},
         controller(context, MakeHeadendRecord(process), 15s),
-        routes(context, controller, plane.shape_.group_size) {}
+        routes(context, controller, ErasureScheme(plane.shape_.group_size, plane.shape_.parity_count)) {}
   ~HeadendProcess() { process.Kill(); }
 
   PartitionableStore store;

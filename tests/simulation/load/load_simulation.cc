@@ -32,6 +32,8 @@ constexpr Duration kStartAlignment = 100s;
 ClusterPlan MakeClusterPlan(const Json& shape) {
   ClusterPlan plan{shape.at("groups"), shape.at("spares"), shape.at("headends")};
   plan.headend.group_size = shape.at("group_size");
+  plan.headend.parity_count = shape.value("parity_count", plan.headend.parity_count);
+  plan.headend.reserved_faults = shape.value("reserved_faults", plan.headend.reserved_faults);
   plan.headend.admission.reconstruction = shape.value("reconstruction", plan.headend.admission.reconstruction);
   plan.node.link_mbit = shape.at("link_mbit");
   plan.node.disk_mib_s = shape.value("disk_mib_s", plan.node.disk_mib_s);
