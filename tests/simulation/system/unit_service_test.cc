@@ -325,6 +325,29 @@ TEST_F(UnitServiceTest, AStreamsFurtherConnectionDisplacesItsOldest) {
   EXPECT_GT(DrainConnection(other_stream), 0);
 }
 
+// Eight links of 10 Gbit/s carry about 15,000 viewers of 4 Mbit/s.
+TEST_F(UnitServiceTest, KeepsTwoConnectionsFromEachViewerOfAFullGroup) {
+  constexpr size_t kConnectionCount = 30'000;
+  const StreamGrant grant = AdmitStream();
+  const std::string address = GetAddress(GetHolder(grant, 0));
+  proto::Ticket ticket = *ReadUnverifiedTicket(grant.ticket);
+  for (size_t index = 0; index < kConnectionCount; ++index)
+    connections_.push_back(process_.runtime().transport.Connect(address));
+  world_.RunFor(100ms);
+  for (size_t index = 0; const auto& connection : connections_) {
+    ticket.set_stream_id(1 + (index++ / 2));
+    const std::string request = fmt::format("HEAD /units/{}/0/0 HTTP/1.1\r\n\r\n", SignTicket(cluster_.keys(), ticket));
+    ASSERT_EQ(connection->Write(std::array{AsBytes(request)}), request.size());
+  }
+  world_.RunFor(40s);
+  std::array<uint8_t, 1000> response{};
+  for (const auto& connection : connections_) {
+    ASSERT_GT(connection->Read(std::array{MutableByteSpan(response)}).value_or(0), 0);
+    ASSERT_TRUE(AsText(response).starts_with("HTTP/1.1 200"));
+    ASSERT_EQ(connection->Read(std::array{MutableByteSpan(response)}), 0) << "the connection has ended";
+  }
+}
+
 TEST_F(UnitServiceTest, AConnectionGetsAtMostAHundredRefusalsASecond) {
   StreamGrant grant = AdmitStream();
   const SlotIndex holder = GetHolder(grant, 0);
