@@ -20,7 +20,8 @@ AUTHORITY_EXTENSIONS = ("basicConstraints=critical,CA:TRUE", "keyUsage=critical,
 
 def issue_certificate(directory: Path, name: str, issuer: str | None, *extensions: str) -> bytes:
     """Writes NAME.crt and NAME.key, and returns the certificate."""
-    command = f"req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 90 -subj /CN={name} -keyout {name}.key -out {name}.crt".split()
+    command = ["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "90"]
+    command += ["-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
     command += ["-CA", f"{issuer}.crt", "-CAkey", f"{issuer}.key"] if issuer else []
     command += [argument for extension in extensions for argument in ("-addext", extension)]
     subprocess.run(["openssl", *command], cwd=directory, check=True, capture_output=True)
@@ -45,7 +46,7 @@ def test_one_wildcard_certificate_serves_every_node_and_renews_without_a_restart
         )
         (config_directory / recipe["unit_certificate_file"]).write_bytes(certificate + intermediate)
         (tmp_path / "nodes.key").replace(config_directory / recipe["unit_private_key_file"])
-        return ssl.PEM_cert_to_DER_cert(certificate.decode())
+        return certificate
 
     deploy_certificate()
     cluster.down()
@@ -86,9 +87,8 @@ def test_one_wildcard_certificate_serves_every_node_and_renews_without_a_restart
     renewed_certificate = deploy_certificate()
 
     def has_every_node_renewed() -> bool:
-        return {connection.sock.getpeercert(binary_form=True) for connection in connect_to_nodes()} == {
-            renewed_certificate
-        }
+        certificates = {ssl.get_server_certificate(("127.0.0.1", url.port or 0)) for url in public_urls}
+        return certificates == {renewed_certificate.decode()}
 
     wait_until(has_every_node_renewed, "every node presents the renewed certificate")
     assert count_holders(first_connections) == 1
