@@ -72,6 +72,17 @@ def wait_for_node_state(cluster, name, states, timeout_s=60):
     wait_until(lambda: get_node(cluster, name).get("state") in states, f"{name} in states={states}", timeout_s)
 
 
+def fail_nodes(cluster, *names):
+    """Kills the nodes, and returns when the status shows that none of them serves."""
+    cluster.kill_processes(*names)
+
+    def is_detected():
+        nodes = poll_status(cluster)["nodes"]
+        return nodes and not any(node["state"] in ("active", "rebuilding") for node in nodes if node["name"] in names)
+
+    wait_until(is_detected, f"the failure of {names} is detected")
+
+
 def list_damaged_titles(cluster):
     status, content = cluster.call_api("GET", "/v1/titles?damaged=true")
     assert status == 200, f"listing of damaged titles: status={status}"

@@ -2,6 +2,8 @@
 
 import re
 
+from tests.support.polling import wait_until
+
 
 def change_node_ports(cluster, name, first_port):
     """Gives node `name` new `listen` and `viewer_listen` ports at its next start."""
@@ -39,3 +41,16 @@ def create_node_config(cluster, name, template_name):
     )
     set_config_value(cluster, name, "data_directory", f"../data/{name}")
     (cluster.directory / f"run/{name}.lock").touch()
+
+
+def change_keys(cluster, *arguments):
+    """Runs `stripecast keys`, and returns when each running daemon that uses the cluster's key file has reloaded it."""
+    names = [path.stem for path in cluster.directory.glob("config/*-*.toml") if "secrets/keys.json" in path.read_text()]
+
+    def count_reloads(name):
+        return cluster.read_log(name).count("reloaded the key file")
+
+    counts = {name: count_reloads(name) for name in names if cluster.get_process_id(name)}
+    assert counts, "no running daemon uses the cluster's key file"
+    cluster.run("keys", *arguments)
+    wait_until(lambda: all(count_reloads(name) > count for name, count in counts.items()), "the keys are reloaded")

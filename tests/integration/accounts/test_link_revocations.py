@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.api_calls import (
     call_required_api,
+    fail_nodes,
     find_distinct_owners,
     get_metric,
     get_stream,
@@ -129,8 +130,7 @@ def test_link_revocations_hold_with_two_nodes_down(start_cluster):
     cluster.run("groups", "add")
     wait_for_redundancy(cluster, 2)
     ingest_title(cluster, "new", film)
-    cluster.kill_processes(*list_group_nodes(cluster, 0)[:2])
-    time.sleep(4)
+    fail_nodes(cluster, *list_group_nodes(cluster, 0)[:2])
     assert cluster.call_api("GET", "/v1/accounts/customer/positions")[0] == 200, "group 0 is unavailable"
     response = send_request(cluster.gateway_address, "POST", link["link_path"] + "playbacks", {"title": "new"})
     assert response[0] == 403, format_response(*response)

@@ -14,6 +14,7 @@ from tests.support.api_calls import (
     call_headend,
     call_required_api,
     call_required_headend,
+    fail_nodes,
     get_stream,
     list_account,
     list_group_nodes,
@@ -243,8 +244,7 @@ def test_position_lists_are_not_read_from_stale_nodes(start_cluster):
     playback = open_link(cluster, sign_link(cluster, title="film", account="customer"))
     link, backup_directory = sign_link(cluster, title="film"), cluster.directory / "backup"
     playback.report_position(51, "paused")
-    cluster.kill_processes("node-0")
-    time.sleep(2)
+    fail_nodes(cluster, "node-0")
     playback.report_position(51, "paused")
     shutil.copytree(get_data_directory(cluster, "node-1"), backup_directory)
     playback.report_position(11, "stopped")

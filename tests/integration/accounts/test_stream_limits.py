@@ -9,6 +9,7 @@ from tests.support.api_calls import (
     call_headend,
     call_required_api,
     call_required_headend,
+    fail_nodes,
     get_stream,
     list_account,
     list_group_nodes,
@@ -266,8 +267,7 @@ def test_stream_limits_of_old_link_spare_new_streams(start_cluster):
     cluster = start_cluster(groups=2, group_size=4, spares=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 40, 0.3, 1))
     [group] = list_replica_groups(cluster, "film")
-    cluster.kill_processes(*list_group_nodes(cluster, 1 - group))
-    time.sleep(3)
+    fail_nodes(cluster, *list_group_nodes(cluster, 1 - group))
     playbacks = [open_link(cluster, sign_link(cluster, title="film", account="customer", max_streams=1))]
     playbacks[0].report_position(0, "playing")
     time.sleep(12)

@@ -173,7 +173,7 @@ def test_crowds_on_gateway_unpause_without_stall(start_cluster, variant):
         assert crowd and summarize_stalls(others)[0] == 0, "no stall before the unpause"
         if variant == "kill":
             cluster.kill_processes("node-3")
-        start_times = [time.monotonic() + (0) for index in range(len(crowd))]
+        start_times = [time.monotonic() for _ in crowd]
         slacks_s = sorted(executor.map(play_segments, crowd, start_times))
         other_count, other_text = summarize_stalls(others)
         assert slacks_s[0] > 0 and other_count == 0, f"premiere: slacks_s={slacks_s}; other title: {other_text}"

@@ -16,6 +16,7 @@ import pytest
 
 from tests.support.api_calls import (
     call_headend,
+    fail_nodes,
     list_group_nodes,
     list_owners,
     list_replica_groups,
@@ -89,8 +90,7 @@ def test_group_admission_counts_unreadable_disk_as_faulty(start_cluster):
     cluster.mount_points.append(data_directory)
     cluster.up()
     wait_for_redundancy(cluster, 1)
-    cluster.kill_processes("node-0")
-    time.sleep(2)
+    fail_nodes(cluster, "node-0")
     descriptor = os.open(data_directory, os.O_RDONLY)
     fcntl.ioctl(descriptor, ext4_ioc_shutdown, struct.pack("I", ext4_going_flags_nologflush))
     os.close(descriptor)
@@ -378,7 +378,7 @@ def test_group_admission_works_with_clock_behind_at_boot(start_cluster):
     names = list_group_nodes(cluster, 0)
     cluster.kill_processes(*names)
     cluster.start_processes(*names[2:])
-    start_with_clock_offset(cluster, -(25) * 3600, *names[:2])
+    start_with_clock_offset(cluster, -25 * 3600, *names[:2])
     time.sleep(3)
     cluster.kill_processes(*names[:2])
     cluster.start_processes(*names[:2])

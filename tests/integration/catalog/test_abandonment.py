@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.support.api_calls import count_replicas, list_group_nodes, list_replica_groups, poll_status
+from tests.support.api_calls import count_replicas, fail_nodes, list_group_nodes, list_replica_groups, poll_status
 from tests.support.disks import fail_disks, move_data_to_loop_devices
 from tests.support.etcd_faults import wipe_etcd
 from tests.support.media_files import compute_sha256, generate_film
@@ -124,8 +124,7 @@ def test_abandonment_succeeds_with_running_node_on_failed_disk(start_cluster):
     move_data_to_loop_devices(cluster, names[:1], 2)
     time.sleep(3)
     fail_disks(cluster, names[:1])
-    cluster.kill_processes(*names[True:])
-    time.sleep(5)
+    fail_nodes(cluster, *names[1:])
     ingest_title(cluster, "c", film)
     time.sleep(5)
     result = cluster.attempt("groups", "abandon", 1, "--accept-data-loss")

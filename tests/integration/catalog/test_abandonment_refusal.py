@@ -181,7 +181,7 @@ def test_abandonment_is_refused_after_refused_confirmation(start_cluster):
     node_names = list_group_nodes(cluster, 1)[-2:]
     cluster.kill_processes(*node_names)
     wait_until(lambda: [node["state"] for node in poll_status(cluster)["nodes"]].count("down") == 2, "2 down nodes", 20)
-    result = cluster.attempt("groups", "abandon", 1, *(["--accept-data-loss=false"]))
+    result = cluster.attempt("groups", "abandon", 1, "--accept-data-loss=false")
     cluster.start_processes(*node_names)
     time.sleep(5)
     wait_for_catalog(cluster)

@@ -11,6 +11,7 @@ import pytest
 
 from tests.support.api_calls import (
     count_replicas,
+    fail_nodes,
     list_damaged_titles,
     list_draining_groups,
     list_group_nodes,
@@ -90,8 +91,7 @@ def test_drains_continue_beside_unavailable_group(start_cluster):
     for index in range(120):
         os.link(film, source_directory / f"film-{index}.ts")
     cluster.run("ingest", source_directory)
-    cluster.kill_processes(*list_group_nodes(cluster, 2)[:2])
-    time.sleep(3)
+    fail_nodes(cluster, *list_group_nodes(cluster, 2)[:2])
     cluster.run("groups", "drain", 2)
     cluster.attempt("groups", "drain", 1, "--wait", timeout_s=60)
     replica_counts = count_replicas(cluster)
@@ -174,8 +174,7 @@ def test_drains_report_dead_target(start_cluster):
     cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 10, 0.2, 1))
     [group] = list_replica_groups(cluster, "film")
-    cluster.kill_processes(list_group_nodes(cluster, 1 - group)[0])
-    time.sleep(2)
+    fail_nodes(cluster, list_group_nodes(cluster, 1 - group)[0])
     result = cluster.attempt("groups", "drain", group, "--wait", timeout_s=40)
     assert result.returncode in (0, 1), result.stdout + result.stderr
 

@@ -11,6 +11,7 @@ import pytest
 
 from tests.support.api_calls import (
     count_replicas,
+    fail_nodes,
     fetch_title_names,
     get_node,
     list_draining_groups,
@@ -103,7 +104,7 @@ def test_etcd_recovery_keeps_drain_cancelled_with_dead_node(start_cluster):
     assert count_replicas(cluster)[1] > 0, "group 1 has no title"
     node_name = list_group_nodes(cluster, 1)[1]
     time.sleep(1)
-    cluster.kill_processes("etcd-0", *([node_name]))
+    cluster.kill_processes("etcd-0", node_name)
     time.sleep(5)
     restore_snapshot_data(cluster)
     cluster.start_processes("etcd-0")
@@ -140,8 +141,7 @@ def test_etcd_recovery_is_not_validated_by_stale_node(start_cluster):
     cluster = start_cluster(groups=2, spares=0, gateways=0)
     film = generate_film(cluster, "film.ts", 20, 0.3, 1)
     ingest_title(cluster, "old", film)
-    cluster.kill_processes(stale_node)
-    time.sleep(3)
+    fail_nodes(cluster, stale_node)
     save_snapshot(cluster)
     ingest_title(cluster, "new", film)
     cluster.run("delete", "old")
@@ -221,8 +221,7 @@ def test_etcd_recovery_keeps_acknowledged_preparation(start_cluster):
         ingest_title(cluster, title, film)
     [title] = [title for title in "ab" if list_replica_groups(cluster, title) == [1]]
     node_names = list_group_nodes(cluster, 1)
-    cluster.kill_processes(*node_names)
-    time.sleep(3)
+    fail_nodes(cluster, *node_names)
     status, _ = cluster.call_api("PUT", f"/v1/titles/{title}/preparation", {"viewers": 1})
     wipe_etcd(cluster)
     time.sleep(2)
@@ -243,8 +242,7 @@ def test_etcd_recovery_keeps_name_of_acknowledged_title(start_cluster):
     films = [generate_film(cluster, f"{seed}.mp4", 10, 0.2, seed) for seed in (1, 2)]
     group_nodes = [list_group_nodes(cluster, group) for group in range(2)]
     wait_for_catalog(cluster)
-    cluster.kill_processes(*group_nodes[0])
-    time.sleep(4)
+    fail_nodes(cluster, *group_nodes[0])
     save_snapshot(cluster)
     ingest_title(cluster, "film", films[0])
     cluster.kill_processes("headend-0", "etcd-0", *group_nodes[1])
@@ -349,8 +347,7 @@ def test_etcd_recovery_activates_restarted_nodes(start_cluster):
     for title in "ab":
         ingest_title(cluster, title, film)
     [title] = [title for title in "ab" if list_replica_groups(cluster, title) == [1]]
-    cluster.kill_processes(*list_group_nodes(cluster, 0))
-    time.sleep(4)
+    fail_nodes(cluster, *list_group_nodes(cluster, 0))
     ingest_title(cluster, "new", film)
     for name in list_group_nodes(cluster, 1)[:2]:
         cluster.kill_processes(name)

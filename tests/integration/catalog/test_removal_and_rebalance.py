@@ -10,6 +10,7 @@ import pytest
 from tests.support.api_calls import (
     call_required_api,
     count_replicas,
+    fail_nodes,
     fetch_title_names,
     list_group_nodes,
     list_owners,
@@ -34,8 +35,7 @@ def test_removal_and_rebalance_end_with_dead_node(start_cluster):
     for title in "abcd":
         ingest_title(cluster, title, film)
     assert count_replicas(cluster) == {0: 2, 1: 2}, "the groups are not balanced"
-    cluster.kill_processes("node-3")
-    time.sleep(3)
+    fail_nodes(cluster, "node-3")
     result = cluster.attempt("groups", "rebalance", "--wait", timeout_s=60)
     assert result.returncode != 124, result.stdout + result.stderr
 
@@ -89,8 +89,7 @@ def test_removal_and_rebalance_end_within_timeout(start_cluster):
     """
     cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=0)
     cluster.run("groups", "drain", 1, "--wait")
-    cluster.kill_processes(*list_group_nodes(cluster, 1)[:2])
-    time.sleep(3)
+    fail_nodes(cluster, *list_group_nodes(cluster, 1)[:2])
     result = cluster.attempt("groups", "remove", 1, timeout_s=45)
     assert result.returncode in (0, 1), result.stdout + result.stderr
 
@@ -179,7 +178,7 @@ def test_removal_and_rebalance_continue_after_late_group_read(start_cluster):
     cluster.start_processes("headend-1")
     time.sleep(6)
     assert list_owners(cluster) == ["headend-0"], "headend-0 does not own group 0"
-    proxy.release_time = time.monotonic() + (5)
+    proxy.release_time = time.monotonic() + 5
     arguments = ["--headend", f"http://{cluster.headend_addresses[1]}", "groups"]
     cluster.run(*arguments, "add")
     result = cluster.attempt(*arguments, "rebalance", "--wait")

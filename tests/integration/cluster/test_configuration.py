@@ -171,7 +171,7 @@ def test_configuration_check_rejects_invalid_addresses():
         with tempfile.NamedTemporaryFile("w", suffix=".toml", buffering=1) as config_file:
             config_file.write("".join(f"{name} = {text}\n" for name, text in settings.items()))
             command = [PROGRAM_DIRECTORY / f"stripecast-{kind}", "--config", config_file.name, "--check"]
-            if subprocess.run(command, capture_output=True).returncode != (1):
+            if subprocess.run(command, capture_output=True).returncode != 1:
                 unexpected.append(f"{kind}: {key} = {value}")
     assert not unexpected, unexpected
 

@@ -172,7 +172,7 @@ def test_split_titles_play_after_request_for_unavailable_rendition(start_cluster
     ]
     cluster.start_processes(*dead_nodes)
     wait_until(lambda: playback.fetch_file("0/0/3.m4s", timeout_s=45)[0] == 200, "low video", 60, 0.5)
-    assert low_status == (503) and not changed_uris, f"{low_status=} and {changed_uris=}"
+    assert low_status == 503 and not changed_uris, f"{low_status=} and {changed_uris=}"
 
 
 def test_split_titles_change_gateway_without_every_rendition(start_cluster):

@@ -163,7 +163,7 @@ def test_transfers_keep_subtitles_of_backup(start_cluster):
     assert count_subtitle_tracks() == 1, "the title has no subtitle track"
     cluster.run("export", "film", "--backup", "-o", backup_path)
     subtitle_path.unlink()
-    cluster.run(*(["ingest", film, "--replace"]))
+    cluster.run("ingest", film, "--replace")
     result = cluster.attempt("ingest", backup_path)
     track_count = count_subtitle_tracks()
     assert (

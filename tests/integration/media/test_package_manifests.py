@@ -56,7 +56,7 @@ def test_package_manifests_that_changed_are_not_skipped(start_cluster):
     manifest_path.write_text(video_text + separator + audio_text)
     ingest_title(cluster, "reference", manifest_path)
     assert export_sha256(cluster, "reference") != export_sha256(cluster, "film"), "the change has no effect"
-    is_saved, output = attempt_ingest(cluster, manifest_path, "--title", "film", *([]))
+    is_saved, output = attempt_ingest(cluster, manifest_path, "--title", "film")
     is_current = export_sha256(cluster, "reference") == export_sha256(cluster, "film")
     languages = re.findall(r'LANGUAGE="(\w+)"', HlsTitle(cluster, "film").master_playlist)
     assert (
@@ -82,7 +82,7 @@ def test_package_manifests_with_part_without_audio_are_reported(start_cluster):
     """
     cluster = start_cluster(group_size=3, spares=0)
     for index in range(3):
-        encode_noise(cluster, f"film/{index}.ts", 4, index + 1, "-an" if index == (1) else "")
+        encode_noise(cluster, f"film/{index}.ts", 4, index + 1, "-an" if index == 1 else "")
     manifest_path = cluster.directory / "film/index.m3u8"
     parts = "#EXT-X-DISCONTINUITY\n".join(f"#EXTINF:4.0,\n{index}.ts\n" for index in range(3))
     manifest_path.write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:4\n{parts}#EXT-X-ENDLIST\n")

@@ -185,7 +185,7 @@ def test_served_audio_keeps_default_language(start_cluster):
     cluster = start_cluster(group_size=3, spares=0)
     options = "-map 0 -map 1 -map 1 -map 1 -c:v libx264 -g 50 -c:a aac -c:a:1 ac3 -ac:a:1 6"
     for index, language in enumerate(["eng", "fra", "fra"]):
-        disposition = "default" if index == (1) else "0"
+        disposition = "default" if index == 1 else "0"
         options += f" -metadata:s:a:{index} language={language} -disposition:a:{index} {disposition}"
     run_ffmpeg(cluster, f"-f lavfi -i testsrc2=d=6:s=160x90 -f lavfi -i sine=d=6:r=48000 {options} film.mkv")
     ingest_title(cluster, "film", cluster.directory / "film.mkv")

@@ -46,7 +46,7 @@ def test_served_video_omits_frames_hidden_by_edit_list(start_cluster):
     film = encode_noise(cluster, "film.mp4", 12, options=f"-bf 0 -video_track_timescale {TIMESCALE}")
     film.write_bytes(rewrite_edit_lists(film.read_bytes()))
     source_hashes = {digest for _, digest in list_packets(film, "v:0")}
-    assert len(source_hashes) == (200), f"the source shows {len(source_hashes)} frames"
+    assert len(source_hashes) == 200, f"the source shows {len(source_hashes)} frames"
     is_saved, output = attempt_ingest(cluster, film)
     if not is_saved or "warning" in output:
         return

@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.api_calls import (
     count_replicas,
+    fail_nodes,
     get_node,
     get_redundancy,
     list_gateway_addresses,
@@ -128,7 +129,7 @@ def test_fault_reporting_shows_dead_headend(start_cluster):
     """
     cluster = start_cluster(groups=2, group_size=3, headends=2, gateways=0)
     time.sleep(3)
-    cluster.kill_processes(*(["etcd-0"]), "headend-1")
+    cluster.kill_processes("etcd-0", "headend-1")
     time.sleep(20)
     command = [PROGRAM_DIRECTORY / "stripecast", "--config", cluster.directory / "config/client.toml", "status"]
     print("status:\n" + run_command(*command).decode())
@@ -197,8 +198,7 @@ def test_fault_reporting_ignores_unusable_spare(start_cluster):
     path.write_text(re.sub(r"(?m)^failure_domain\b.*", f'failure_domain = "{domain}"', path.read_text()))
     cluster.start_processes("node-8")
     wait_until(lambda: get_node(cluster, "node-8")["failure_domain"] == domain, "the spare's new domain", 20)
-    cluster.kill_processes("node-1")
-    time.sleep(3)
+    fail_nodes(cluster, "node-1")
     poll_until(lambda: get_redundancy(cluster) == "full", 15)
     [group] = poll_status(cluster)["groups"]
     metrics = send_request(cluster.headend_addresses[0], "GET", "/metrics")[1].decode()

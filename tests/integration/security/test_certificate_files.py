@@ -122,7 +122,7 @@ def test_certificate_files_drop_removed_authority(start_cluster):
     cluster.run("certificates", "create-ca", cluster.directory / "new-ca")
     shutil.copy(cluster.directory / "new-ca/ca.crt", secret_directory / "gateway-ca.crt")
     time.sleep(5)
-    names = ["headend-0", *([])]
+    names = ["headend-0"]
     cluster.kill_processes(*names)
     cluster.start_processes(*names)
     time.sleep(5)

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.api_calls import get_node, get_redundancy, list_group_nodes, poll_status, wait_for_redundancy
-from tests.support.config_files import set_config_value
+from tests.support.config_files import change_keys, set_config_value
 from tests.support.deployed_cluster import DeployedCluster
 from tests.support.gateway_playback import sign_link_path
 from tests.support.http_requests import assert_all_succeed, format_response, send_request
@@ -38,8 +38,7 @@ def test_key_rotation_tolerates_spares_with_old_keys(start_cluster, variant):
     cluster.kill_processes(*new_names)
     old_key_file = shutil.copy(cluster.directory / "secrets/keys.json", cluster.directory / "old-keys.json")
     for step in (["add"], ["activate", 2]):
-        cluster.run("keys", *step)
-        time.sleep(2)
+        change_keys(cluster, *step)
     for name in [] if has_wrong_clocks else new_names:
         path = cluster.directory / f"config/{name}.toml"
         path.write_text(re.sub(r"(?m)^key_file\b.*", f'key_file = "{old_key_file}"', path.read_text()))
@@ -88,8 +87,7 @@ def test_key_rotation_deactivates_node_with_old_keys(start_cluster):
     time.sleep(3)
     wait_for_redundancy(cluster, 1)
     for arguments in (["add"], ["activate", 2], ["remove", 1]):
-        cluster.run("keys", *arguments)
-        time.sleep(2)
+        change_keys(cluster, *arguments)
     cluster.token = cluster.run("token", "admin").stdout.strip()
     time.sleep(25)
     health_status = send_request(cluster.read_config("node-1")["http_listen"], "GET", "/healthz")[0]
@@ -157,8 +155,7 @@ def test_key_rotation_bypasses_headend_with_old_keys(start_cluster):
     path = cluster.directory / "config/headend-0.toml"
     path.write_text(re.sub(r"(?m)^key_file\b.*", f'key_file = "{old_key_file}"', path.read_text()))
     for step in (["add"], ["activate", 2], ["remove", 1]):
-        cluster.run("keys", *step)
-        time.sleep(2)
+        change_keys(cluster, *step)
     cluster.token = cluster.run("token", "admin").stdout.strip()
     link = sign_link_path(cluster, title="film")
     print("playback while headend-0 is down:", request_playback()[0])
@@ -235,8 +232,7 @@ def test_key_rotation_tolerates_owner_with_old_keys(start_cluster):
     wait_until(lambda: admit_viewer(cluster.token)[0] == 200, "admission", 20)
     assert poll_status(cluster)["groups"][0]["owner"] == "headend-0", "headend-0 owns the group"
     for step in (["add"], ["activate", 2]):
-        cluster.run("keys", *step)
-        time.sleep(2)
+        change_keys(cluster, *step)
     poll_until(lambda: admit_viewer(cluster.token)[0] == 200, 20, 0.5)
     response = admit_viewer(cluster.token)
     assert response[0] == 200, format_response(*response)

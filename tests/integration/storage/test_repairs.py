@@ -233,7 +233,7 @@ def test_repairs_use_disk_reserve(start_cluster):
     MiB.
     Expected: `verify` repairs the file and exits 0.
     """
-    free_bytes = (6) << 20
+    free_bytes = 6 << 20
     cluster = start_cluster(gateways=0)
     data_directory = move_data_to_tmpfs(cluster, "node-1")
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 56, 1, 1))

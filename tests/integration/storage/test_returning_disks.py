@@ -5,6 +5,7 @@ import time
 import pytest
 
 from tests.support.api_calls import (
+    fail_nodes,
     get_node,
     get_redundancy,
     list_damaged_titles,
@@ -91,8 +92,7 @@ def test_returning_disks_replace_unverified_disk(start_cluster):
     cluster.start_processes("node-1")
     wait_until(lambda: cluster.attempt("nodes", "replace", "node-8").returncode == 0, "the second replacement", 20)
     time.sleep(1)
-    cluster.kill_processes("node-3")
-    time.sleep(3)
+    fail_nodes(cluster, "node-3")
     start_time, player = time.monotonic(), Player(cluster, "film", "--from", 1360)
     poll_until(lambda: len(player.list_events("unit")) >= unit_count, 60)
     duration_s, stall_count = time.monotonic() - start_time, len(player.list_events("stall"))
@@ -147,7 +147,7 @@ def test_returning_disks_are_used_despite_copy(start_cluster):
     wait_for_node_state(cluster, old_holder, ["replaced"])
     cluster.attempt("titles", "prepare", "premiere", "--viewers", 5000, "--no-wait")
     wait_until(lambda: get_node(cluster, "node-8")["stored_bytes"] > 5_000_000, "progress of the rebuild", 30)
-    threshold_bytes = get_node(cluster, old_holder)["stored_bytes"] // (1)
+    threshold_bytes = get_node(cluster, old_holder)["stored_bytes"]
     wait_until(lambda: get_node(cluster, "node-8")["stored_bytes"] > threshold_bytes, f"{threshold_bytes} bytes", 90)
     assert get_node(cluster, "node-8")["state"] == "rebuilding", "the spare is still rebuilding"
     cluster.kill_processes(second_node)
@@ -298,7 +298,7 @@ def test_returning_disks_catch_up_without_etcd(start_cluster):
     cluster = start_cluster(gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 28, 0.3, 1))
     layer_file = find_layer_file(cluster, "node-1", "film")
-    cluster.kill_processes("node-1", *(["etcd-0"]))
+    cluster.kill_processes("node-1", "etcd-0")
     layer_file.unlink()
     layer_file.with_suffix(".manifest").unlink()
     cluster.start_processes("node-1")

@@ -11,6 +11,7 @@ import time
 import pytest
 
 from tests.support.api_calls import (
+    fail_nodes,
     get_node,
     get_redundancy,
     list_damaged_titles,
@@ -93,8 +94,7 @@ def test_spare_choice_skips_partitioned_spare(start_cluster):
         "add table inet repro; add chain inet repro output { type filter hook output priority 0; }; "
         f"add rule inet repro output meta skgid {spare_group_id} tcp dport {port} drop",
     )
-    cluster.kill_processes("node-1")
-    time.sleep(3)
+    fail_nodes(cluster, "node-1")
     poll_until(lambda: get_redundancy(cluster) == "full", 90)
     log_events(cluster, 3)
     redundancy, rebuild = get_redundancy(cluster), get_node(cluster, "node-8")["rebuild"]
@@ -122,8 +122,7 @@ def test_spare_choice_skips_small_spare(start_cluster):
     stored_bytes, spare = get_node(cluster, "node-1")["stored_bytes"], get_node(cluster, "node-8")
     print(f"stored_bytes={stored_bytes}; node-8: total_bytes={spare['total_bytes']} free_bytes={spare['free_bytes']}")
     assert stored_bytes < 63 << 20, f"stored_bytes={stored_bytes} is below 63 MiB"
-    cluster.kill_processes("node-1")
-    time.sleep(3)
+    fail_nodes(cluster, "node-1")
     poll_until(lambda: get_redundancy(cluster) == "full", 90)
     log_events(cluster, 4)
     redundancy = get_redundancy(cluster)
@@ -182,8 +181,7 @@ def test_spare_choice_is_not_blocked_by_lost_piece(start_cluster):
     poll_until(lambda: "spare" in [get_node(cluster, name).get("state") for name in ("node-1", "node-8")], 25)
     wait_for_redundancy(cluster, 1)
     print({name: get_node(cluster, name)["state"] for name in ("node-1", "node-8")})
-    cluster.kill_processes("node-4")
-    time.sleep(3)
+    fail_nodes(cluster, "node-4")
     poll_until(lambda: get_redundancy(cluster) == expected_redundancy, 15)
     redundancy = get_redundancy(cluster)
     log_events(cluster, 5)
@@ -386,8 +384,7 @@ def test_spare_choice_does_not_count_corrupt_disk_as_rebuilt(start_cluster, vari
     wait_for_redundancy(cluster, 1)
     if not should_restart:
         time.sleep(3)
-        cluster.kill_processes("node-8")
-        time.sleep(3)
+        fail_nodes(cluster, "node-8")
         if not poll_until(lambda: get_redundancy(cluster) in ("full", "damaged"), 60):
             return
     time.sleep(10)

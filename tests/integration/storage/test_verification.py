@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.api_calls import (
     count_replicas,
+    fail_nodes,
     fetch_title_names,
     list_damaged_titles,
     list_group_nodes,
@@ -101,8 +102,7 @@ def test_verification_counts_lost_rendition(start_cluster):
     wait_for_redundancy(cluster, 2)
     cluster.run("groups", "rebalance", "--wait")
     wait_until(lambda: list_replica_groups(cluster, "film") == [0, 1], "one rendition in each group", 30)
-    cluster.kill_processes(*list_group_nodes(cluster, 1)[:2])
-    time.sleep(4)
+    fail_nodes(cluster, *list_group_nodes(cluster, 1)[:2])
     cluster.run("groups", "abandon", 1, "--accept-data-loss")
     time.sleep(6)
     wait_for_catalog(cluster)
@@ -184,8 +184,7 @@ def test_verification_marks_no_title_for_failed_disk(start_cluster):
     make_read_only(cluster, name)
     assert export_sha256(cluster, "film") == compute_sha256(film), "an exact export with one failed disk"
     wait_for_node_state(cluster, name, ["disk_failed", "down"])
-    cluster.kill_processes(name)
-    time.sleep(3)
+    fail_nodes(cluster, name)
     assert export_sha256(cluster, "film") == compute_sha256(film), f"an exact export without {name}"
     damaged_titles = list_damaged_titles(cluster)
     print("catalog summary:", cluster.call_api("GET", "/v1/catalog")[1])

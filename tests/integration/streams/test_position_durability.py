@@ -13,12 +13,14 @@ from urllib.parse import urljoin
 import pytest
 
 from tests.support.api_calls import (
+    fail_nodes,
     find_distinct_owners,
     list_group_nodes,
     list_replica_groups,
     wait_for_catalog,
     wait_for_redundancy,
 )
+from tests.support.config_files import change_keys
 from tests.support.gateway_playback import SEGMENT_DURATION_S, open_link, sign_link, sign_link_path, start_playback
 from tests.support.http_requests import format_response, send_request
 from tests.support.media_files import generate_film
@@ -53,8 +55,7 @@ def test_position_durability_holds_with_renewed_ticket(start_cluster, variant):
         time.sleep(13)
         network.set_blocked(group_id, False)
     else:
-        cluster.run("keys", "add")
-        time.sleep(2)
+        change_keys(cluster, "add")
         cluster.run("keys", "activate", 2)
     time.sleep(11)
     cluster.kill_processes(NODE)
@@ -280,8 +281,7 @@ def test_position_durability_holds_with_missing_position_file(start_cluster):
         cluster.call_api("GET", "/v1/accounts/customer/positions")
         time.sleep(3)
         wait_for_redundancy(cluster, 1)
-    cluster.kill_processes(nodes[2])
-    time.sleep(2)
+    fail_nodes(cluster, nodes[2])
     response = cluster.call_api("GET", stream_path)
     assert response[0] in (200, 503), format_response(*response)
 
@@ -309,7 +309,7 @@ def test_position_durability_holds_for_restore_after_abandonment(start_cluster):
     arguments = ("groups", "abandon", 1 - first_group, "--accept-data-loss")
     wait_until(lambda: cluster.attempt(*arguments).returncode == 0, "abandonment", 30, 1)
     wait_for_catalog(cluster)
-    ingest_title(cluster, "film", film, *([]))
+    ingest_title(cluster, "film", film)
     status, listing = cluster.call_api("GET", "/v1/accounts/customer/positions")
     assert status == 200, f"listing: {listing}"
     status, grant = cluster.call_api("POST", f"/v1/streams/{stream['stream_id']}/resume", {})

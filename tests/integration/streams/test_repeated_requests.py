@@ -18,6 +18,7 @@ from tests.support.api_calls import (
     list_replica_groups,
     wait_for_redundancy,
 )
+from tests.support.config_files import change_keys
 from tests.support.gateway_playback import open_link, sign_link
 from tests.support.http_requests import format_response, send_request
 from tests.support.media_files import generate_film
@@ -93,8 +94,7 @@ def test_repeated_requests_keep_position_after_renewal(start_cluster):
         return int(re.search(rb"\nstripecast_ticket_renewals_total\S* (\d+)", metrics)[1])
 
     def run_key_command(*arguments):
-        cluster.run("keys", *arguments)
-        time.sleep(1.5)
+        change_keys(cluster, *arguments)
         cluster.token = cluster.run("token", "admin").stdout.strip()
 
     cluster = start_cluster(spares=0, gateways=0)
@@ -400,7 +400,7 @@ def test_repeated_requests_keep_position_after_second_admission(start_cluster):
     backend = ThreadingHTTPServer(("127.0.0.1", 0), BackendHandler)
     threading.Thread(target=backend.serve_forever, daemon=True).start()
     first_id, _ = play_and_crash(12, "film")
-    second_id, played_indexes = play_and_crash(9, *(["film"]))
+    second_id, played_indexes = play_and_crash(9, "film")
     assert second_id == first_id, f"stream_id={second_id} differs from {first_id}"
     _, [resumed_index] = play_and_crash(1, "--resume", first_id)
     last_index = played_indexes[-1]

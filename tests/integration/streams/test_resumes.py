@@ -142,7 +142,7 @@ def test_resumes_succeed_after_headend_restart_without_etcd(start_cluster):
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 30, 0.2, 1))
     resume_path = f"/v1/streams/{start_playback(cluster, 'film').report_position(11, 'paused')}/resume"
     time.sleep(1)
-    cluster.kill_processes(*(["etcd-0"]), "headend-0")
+    cluster.kill_processes("etcd-0", "headend-0")
     cluster.start_processes("headend-0")
     poll_until(lambda: cluster.call_api("POST", resume_path)[0] == 200, 12, 1)
     response = cluster.call_api("POST", resume_path)
@@ -176,7 +176,7 @@ def test_resumes_succeed_after_owner_failure_without_etcd(start_cluster):
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 30, 0.2, 1))
     resume_path = f"/v1/streams/{start_playback(cluster, 'film').report_position(11, 'paused')}/resume"
     time.sleep(2)
-    cluster.kill_processes(*(["etcd-0"]), *list_owners(cluster))
+    cluster.kill_processes("etcd-0", *list_owners(cluster))
     poll_until(lambda: cluster.call_api("POST", resume_path)[0] == 200, 40, 1)
     print("admission:", format_response(*cluster.call_api("POST", "/v1/streams", {"title": "film"})))
     response = cluster.call_api("POST", resume_path)

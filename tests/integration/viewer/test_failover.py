@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from tests.support.api_calls import list_group_nodes, poll_status, wait_for_redundancy
+from tests.support.api_calls import fail_nodes, list_group_nodes, poll_status, wait_for_redundancy
 from tests.support.config_files import change_node_ports, get_listen_port
 from tests.support.delayed_path import DelayedPath
 from tests.support.media_files import encode_constant_rate_film, generate_film, pad_fragments, run_ffmpeg
@@ -38,7 +38,7 @@ def test_failover_works_with_expired_ticket(start_cluster):
     for player in players:
         player.wait_for_event("unit")
     restarted_node, killed_node = list_group_nodes(cluster, 0)[1:6:4]
-    set_clock_offset((12) * 3600)
+    set_clock_offset(12 * 3600)
     time.sleep(20)
     cluster.kill_processes("headend-0", restarted_node)
     cluster.start_processes(restarted_node)
@@ -90,8 +90,7 @@ def test_failover_works_with_large_unit(start_cluster):
     ingest_title(cluster, "film", film)
     players = []
     for name in list_group_nodes(cluster, 0):
-        cluster.kill_processes(name)
-        time.sleep(3)
+        fail_nodes(cluster, name)
         players.append(player := TimedPlayer(cluster, "film"))
         wait_until(lambda: player.events, "first event", 20)
         if "resource=" in player.events[0].get("message", ""):
