@@ -150,11 +150,14 @@ Result<> UnitExchange::StartDelivery(const ReplicaHandle& replica) {
   }
 
   context_.positions.RecordUse(lease_.attachment_id, signed_ticket_);
-  RecordRequest(replica);
+  if (!is_head_request_) RecordRequest(replica);
   // Admission has reserved a reconstruction only at the planned sender.
   if (plan->sender != own_slot_ || is_head_request_) urgency_.demotion_end_time = TimePoint::max();
   plan->offset = range->begin;
-  if (is_video_ && peer_.requester == Requester::kPlayer) peer_.flow.SetCongestedRate(replica->bytes_per_second);
+  if (peer_.requester == Requester::kPlayer) {
+    peer_.flow.LearnExpectedRate();
+    if (is_video_) peer_.flow.SetCongestedRate(replica->bytes_per_second);
+  }
   stream_.emplace(context_, ticket_, replica, peer_.flow, media_ && !is_video_ ? kPackagedAudioCostShare : 1);
   delivery_ = std::make_unique<Delivery>(*this, *stream_, *plan, range->end);
   Update();

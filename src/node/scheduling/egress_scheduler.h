@@ -38,6 +38,8 @@ class EgressScheduler {
 
     // `bytes_per_second` is the receiver's downlink, or 0 if that is unknown.
     void SetExpectedRate(double bytes_per_second);
+    // See SendWindow::LearnExpectedRate.
+    void LearnExpectedRate() { window_.LearnExpectedRate(); }
     // While many viewers are late, transfers start at `bytes_per_second`. What a congested path has not taken from a
     // socket leaves it unpaced when that path recovers, and overflows the link's queue.
     void SetCongestedRate(double bytes_per_second) { congested_bytes_per_second_ = bytes_per_second; }

@@ -18,6 +18,17 @@ void SendWindow::SetExpectedRate(double bytes_per_second) {
   if (is_idle_) bytes_per_second_ = bytes_per_second;
 }
 
+void SendWindow::LearnExpectedRate() {
+  const double busy_bytes = std::exchange(busy_bytes_, 0);
+  const double busy_seconds = std::exchange(busy_seconds_, 0);
+  if (busy_bytes <= 0) {
+    expected_bytes_per_second_ = std::max(expected_bytes_per_second_, bytes_per_second_);
+    return;
+  }
+  const double rate = busy_bytes / busy_seconds;
+  SetExpectedRate(std::max(rate, std::exchange(last_unit_bytes_per_second_, rate)));
+}
+
 void SendWindow::LimitInitialRate(double bytes_per_second, TimePoint now) {
   if (is_idle_ && now - update_time_ > kPollInterval) bytes_per_second_ = std::min(bytes_per_second_, bytes_per_second);
 }
@@ -46,6 +57,10 @@ SendWindow::Progress SendWindow::Update(const SendStatistics& statistics, TimePo
       progress.delivered_bytes < static_cast<double>(previous.in_flight_bytes + previous.unsent_bytes);
   const double seconds = ToSeconds(progress.duration);
   const double sample = progress.delivered_bytes / seconds;
+  if (was_busy) {
+    busy_bytes_ += progress.delivered_bytes;
+    busy_seconds_ += seconds;
+  }
   if (was_busy || sample > bytes_per_second_) {
     const double weight = std::min(1.0, seconds / ToSeconds(kWindowDuration + (2 * round_trip_)));
     bytes_per_second_ = std::lerp(bytes_per_second_, sample, weight);

@@ -22,6 +22,9 @@ class SendWindow {
 
   // Until it is measured, the delivery rate is assumed to be `bytes_per_second`.
   void SetExpectedRate(double bytes_per_second);
+  // For a receiver that reports no downlink; call before each unit. The faster of the last two units that kept the
+  // connection busy becomes the expected rate, so a slow downlink is not taken for congestion.
+  void LearnExpectedRate();
   // Call before a write. After a pause, the window starts from at most `bytes_per_second`, and grows as bytes arrive.
   void LimitInitialRate(double bytes_per_second, TimePoint now);
   void RecordWrite(size_t length, TimePoint now);
@@ -42,6 +45,9 @@ class SendWindow {
  private:
   double expected_bytes_per_second_ = 0;
   double bytes_per_second_ = 0;
+  double busy_bytes_ = 0;  // Delivered in `busy_seconds_`, since the last LearnExpectedRate.
+  double busy_seconds_ = 0;
+  double last_unit_bytes_per_second_ = 0;
   uint64_t undelivered_bytes_ = 0;
   bool is_idle_ = true;  // The last Update found everything delivered, and nothing was written since.
   Duration round_trip_{};

@@ -36,6 +36,16 @@ TEST_F(SendWindowTest, FollowsTheDeliveryRateInBothDirections) {
   EXPECT_NEAR(static_cast<double>(window_.GetLength()), 3e6, 0.1e6);
 }
 
+TEST_F(SendWindowTest, LearnsASlowDownlinkAndStillDetectsItsCongestion) {
+  EXPECT_TRUE(SendFor(400ms, 1e6).is_late);
+  window_.LearnExpectedRate();
+  EXPECT_FALSE(SendFor(400ms, 1e6).is_late);
+  for (int unit = 0; unit < 2; ++unit) {
+    window_.LearnExpectedRate();
+    EXPECT_TRUE(SendFor(400ms, 0.3e6).is_late) << unit;
+  }
+}
+
 TEST_F(SendWindowTest, CoversTwoRoundTripsOfALongPath) {
   statistics_.min_round_trip = 150ms;
   SendFor(5s, 1e6);

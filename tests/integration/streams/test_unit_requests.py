@@ -69,6 +69,20 @@ def test_units_equal_the_export_with_a_corrupt_piece_or_a_dead_node(
     assert fetch_title(client, holders, avoided_slot=holders[0]) == expected_bytes
 
 
+def test_every_survivor_reconstructs_around_two_dead_nodes(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(with_tls=True, group_size=7, parity_count=2, spares=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    client = admit_client(cluster)
+    holders = client.list_holders()
+    expected_units = {unit: client.request_unit(holders[unit], unit).body for unit in (0, 1)}  # Of one stripe.
+    for slot in holders[:2]:
+        cluster.kill_node(0, slot)
+    mask = sum(1 << slot for slot in holders[:2])
+    for slot in set(client.nodes) - set(holders[:2]):
+        assert {unit: client.request_unit(slot, unit, f"avoid={mask}").body for unit in (0, 1)} == expected_units
+        assert client.request_unit(slot, 0, f"avoid={mask | 1 << slot}").status == 400
+
+
 def test_packaged_tracks_equal_the_segments_of_a_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_unit_cluster(start_cluster, make_film())
     client, player = admit_client(cluster), HlsClient(cluster, issue_url(cluster, "film"))
