@@ -1,0 +1,49 @@
+# The loader
+
+Status: built. [docs/loader-protocol.md](../docs/loader-protocol.md) has the rules; this entry has the reasons.
+
+## Problem
+
+A probe showed that a loader of 145 lines hides node faults from hls.js, dash.js and Shaka Player. It aborted a request after 1 s of silence, and a gateway redirected it. Its mock nodes had no
+queues. Real nodes send by deadline, and may leave a request silent for 2.5 s, or for as long as a prefetch is early. The probe also froze on a fault in the second segment after a seek.
+
+## When to ask another server
+
+| Option | Result |
+|---|---|
+| Abort after 0.75 s of silence, as first designed | Not built. On a full group, every queued unit would become a reconstruction, which costs up to seven reads, and with one dead node the next source is a gateway. A player with a 30 s buffer would do that on every prefetch |
+| Probe the silent node, as the viewer library does | A second connection, and a live node can still have one dead connection, so it needs a deadline rule anyway |
+| Wait until 1.4 s before the deadline, less the transfer (chosen) | Nodes guard 1.5 s of slack, so queueing alone causes no failover. The margin for a fault is the same on every downlink. A start has no deadline, and keeps 0.75 s |
+
+The silent request stays open, and the first byte wins. Both ask for the same offset, so no range is ever merged or received twice.
+
+## Whom to blame
+
+My first rule suspected a node if the winner had answered promptly. But after the viewer's own outage, TCP's backoff favors the newest request, so the winner is prompt and the blame wrong.
+A fixed hold-down has another flaw: a viewer meets one slot about every 16 s, so it must be long, and each expiry costs a failover. Instead a `HEAD` request checks the node at once, while the path is known to work, and later decides its return.
+
+## The first segment
+
+| Option | Result |
+|---|---|
+| Hold the element with `playbackRate = 0` until it has enough | The library would choose the second segment's rendition itself. But the first frame shows and then stands still, which is a freeze, and Shaka Player drives that property too |
+| Withhold the first segment, and prefetch the second (chosen) | The prefetch is wasted if the library then switches. It is skipped where the downlink is too slow for the rendition, which is when a switch is certain |
+
+Withholding and prefetching would make one segment look slow and the next infinitely fast. So the loader measures each transfer itself, and the adapters report those times: hls.js through a start time that moves, the others through progress events.
+
+## Gateways
+
+There is no load balancer, so the loader needs a list. Head-ends know the gateways from their heartbeats, but not their public URLs, and a list from them would be missing in the outage that needs it.
+So each gateway has `failover_urls`, and returns it with a playback. Only the application can know a second gateway before the first response.
+
+A loader without nodes converts by an ordinary resume, which needed no new route, and swaps the token under the library. The cost: a resume fences, so a conversion that is delayed past a resume on another device takes the stream back.
+
+## The map
+
+It is `map.json` beside a track's segments, so the loader derives its URL from any segment's. A packaged track has no known lengths, so `unit_lengths` are estimates, and `Content-Length` detects truncation.
+A gateway playback has a map too, because deadlines come from its times. Only a gateway's error is final: that replaced the design's table of node statuses with one rule, since a gateway has to renew or move the stream anyway.
+
+## Two implementations
+
+`http_tuned` repeats the rules in C++, because 7,000 players cannot each have a JavaScript engine. `tests/browser/test_loader_requests.py` sends both through the same scripted faults, and compares their requests.
+It differs in two ways, which stand for the library above it: it does not give up after 30 s, and its seeks land on the start of a unit.

@@ -1,0 +1,139 @@
+import { HttpError, readHttpError } from "./http_error.js";
+import { type RequestSource, runTransfer, type TransferRequest, type TransferResult } from "./transfer.js";
+import { DownlinkEstimate } from "./transfer_policy.js";
+
+/** The wait for an admission before the next gateway is asked, and the wait for the last gateway. */
+const OPEN_TIMEOUT_MS = 2000;
+const LAST_OPEN_TIMEOUT_MS = 15000;
+const CONVERSION_INTERVAL_MS = 10000;
+const RETRIED_STATUSES = [408, 409, 429];
+
+/** The response of `POST /links/TOKEN/playbacks`. */
+export interface PlaybackInfo {
+  stream_id: string;
+  title_version: number;
+  position_s: number;
+  duration_s: number;
+  long_gops: { start_s: number; end_s: number }[];
+  hidden_start_s: number;
+  url: string;
+  gateways: string[];
+}
+
+export interface PlaybackRequest {
+  title?: string;
+  stream_id?: string;
+  replaces_revoked_stream?: boolean;
+  delivery: "direct" | "gateway";
+}
+
+/** Sends one playback's requests to whichever gateway answers. It keeps a gateway until that fails. */
+export class GatewayClient {
+  readonly downlink = new DownlinkEstimate();
+  /** Base URLs that end with a slash, the current one first. */
+  private gateways: string[];
+  private readonly linkPath: string;
+  private playbackPath = "";
+  private resumeRequest: PlaybackRequest = { delivery: "gateway" };
+  private delivery: "direct" | "converting" | "gateway" = "direct";
+  private conversionMs = -Infinity;
+
+  /** `signedUrl` is any URL under a link's directory. */
+  constructor(signedUrl: string, otherGateways: string[]) {
+    const match = /^([^?#]*\/)(links\/[^/?#]+)/.exec(signedUrl);
+    if (match === null) throw new TypeError(`expected a signed URL such as https://HOST/links/TOKEN/master.m3u8`);
+    this.gateways = [new URL(match[1], globalThis.document?.baseURI).href];
+    this.linkPath = `${match[2]}/`;
+    this.addGateways(otherGateways);
+  }
+
+  getPlaybackUrl(): string {
+    return this.gateways[0] + this.playbackPath;
+  }
+
+  /** False once the playback has been admitted again as a gateway playback. */
+  mayUseNodes(): boolean {
+    return this.delivery !== "gateway";
+  }
+
+  /** An admission is not idempotent, so the gateways are asked one at a time, and any response is final. */
+  async openPlayback(request: PlaybackRequest): Promise<PlaybackInfo> {
+    for (let remainingCount = this.gateways.length - 1; ; --remainingCount) {
+      const [gateway] = this.gateways;
+      const controller = new AbortController();
+      const timer = setTimeout(() => controller.abort(), remainingCount > 0 ? OPEN_TIMEOUT_MS : LAST_OPEN_TIMEOUT_MS);
+      try {
+        const options = { method: "POST", body: JSON.stringify(request), signal: controller.signal };
+        const response = await fetch(`${gateway}${this.linkPath}playbacks`, options);
+        if (!response.ok) throw await readHttpError(response);
+        const info = (await response.json()) as PlaybackInfo;
+        this.playbackPath = info.url.replace(/^(\.\.\/)+/, "");
+        this.resumeRequest = { title: request.title, stream_id: info.stream_id, delivery: "gateway" };
+        this.addGateways(info.gateways);
+        return info;
+      } catch (error) {
+        this.avoidGateway(gateway);
+        if (error instanceof HttpError || remainingCount === 0) throw error;
+      } finally {
+        clearTimeout(timer);
+      }
+    }
+  }
+
+  /** Resumes the stream as a gateway playback, which reserves its whole rate there. Its URLs change unnoticed. */
+  convertPlayback(): void {
+    if (this.delivery === "gateway" || performance.now() < this.conversionMs) return;
+    this.delivery = "converting";
+    this.conversionMs = Infinity;
+    this.openPlayback(this.resumeRequest).then(
+      () => (this.delivery = "gateway"),
+      (error: unknown) => {
+        // Without a response, the resume may have ended the earlier URL, and only its repetition gets the new one.
+        if (error instanceof HttpError) this.delivery = "direct";
+        this.conversionMs = performance.now() + (error instanceof HttpError ? CONVERSION_INTERVAL_MS : 0);
+      },
+    );
+  }
+
+  /** `path` is relative to the playback's directory. */
+  listSources(path: string): RequestSource[] {
+    return this.gateways.map((server) => ({
+      server,
+      role: "gateway",
+      getUrl: () => server + this.playbackPath + path,
+    }));
+  }
+
+  avoidGateway(server: string): void {
+    this.gateways = [...this.gateways.filter((other) => other !== server), server];
+  }
+
+  /** Returns whether another attempt, at any gateway, would get the same error. */
+  isFinalError({ status, url }: Response): boolean {
+    if (status === 403 && this.delivery === "converting") this.convertPlayback();
+    if (status === 403) return this.delivery !== "converting" && url.includes(this.playbackPath);
+    return status <= 500 && !RETRIED_STATUSES.includes(status);
+  }
+
+  fetchFile(path: string, options: Partial<TransferRequest> & { signal: AbortSignal }): Promise<TransferResult> {
+    return runTransfer({
+      deadlineMs: null,
+      expectedLength: 0,
+      downlinkBytesPerMs: this.downlink.getBytesPerMs(),
+      isResumable: false,
+      listSources: () => this.listSources(path),
+      handleResponse: (_source, response) => this.isFinalError(response),
+      onSuspected: (source) => this.avoidGateway(source.server),
+      ...options,
+    });
+  }
+
+  /** Each gets a random index, so that the viewers of a failed gateway spread over the others. */
+  private addGateways(urls: string[]): void {
+    for (const url of urls) {
+      const gateway = new URL(url.replace(/\/?$/, "/")).href;
+      if (this.gateways.includes(gateway)) continue;
+      this.gateways.splice(1 + Math.floor(Math.random() * this.gateways.length), 0, gateway);
+    }
+  }
+}

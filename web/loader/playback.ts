@@ -1,0 +1,142 @@
+import { FileLoader, type ProgressListener } from "./file_loader.js";
+import { GatewayClient, type PlaybackInfo } from "./gateway_client.js";
+import { getErrorStatus, type HttpError } from "./http_error.js";
+import {
+  addListener,
+  type PlayerState,
+  PlayheadTracker,
+  type PositionReport,
+  reportPositions,
+} from "./position_reporter.js";
+import type { Playhead } from "./startup_policy.js";
+
+export interface PlaybackOptions {
+  /** The element that will play. Its position gives each segment a deadline. */
+  video: HTMLMediaElement;
+  /** Required if the link is for all titles. */
+  title?: string;
+  /** Resumes this stream at its stored position. */
+  streamId?: string;
+  /** If that stream is revoked, starts a new one at its position. */
+  replacesRevokedStream?: boolean;
+  /** Replaces the stored position. */
+  startSeconds?: number;
+  /** The base URLs of other gateways, for a start while the signed URL's own is down. */
+  gateways?: string[];
+  /** `gateway` keeps the playback off the nodes. The default is `direct`, where the cluster can do that. */
+  delivery?: "direct" | "gateway";
+  /** If false, the application calls `reportPosition` itself, also for `stopped`. */
+  reportsPosition?: boolean;
+  /** Called once if the cluster ends the playback, as after a revocation or a resume elsewhere. */
+  onEnded?: (error: HttpError) => void;
+}
+
+/** One admitted playback. Pass it to the adapter of a streaming library. */
+export class Playback {
+  readonly streamId: string;
+  /** Where the library should start. */
+  readonly positionSeconds: number;
+  /** The directory of the playback's files. It stays the same when the loader moves to another gateway. */
+  readonly url: string;
+  readonly hlsUrl: string;
+  readonly dashUrl: string;
+  private readonly lifetime = new AbortController();
+  private readonly files: FileLoader;
+  private readonly tracker: PlayheadTracker;
+  private reportSequence = 0;
+
+  /** Use `openPlayback`. */
+  constructor(
+    private readonly gateways: GatewayClient,
+    readonly info: PlaybackInfo,
+    private readonly options: PlaybackOptions,
+  ) {
+    this.streamId = info.stream_id;
+    this.positionSeconds = options.startSeconds ?? info.position_s;
+    this.url = gateways.getPlaybackUrl();
+    this.hlsUrl = `${this.url}master.m3u8`;
+    this.dashUrl = `${this.url}manifest.mpd`;
+    this.files = new FileLoader(gateways, () => this.getPlayhead(), this.signal);
+    this.tracker = new PlayheadTracker(options.video, this.positionSeconds, this.signal);
+    if (options.reportsPosition === false) return;
+    const sendReport = this.sendReport.bind(this);
+    reportPositions(options.video, this.tracker, sendReport, this.handleReportFailure.bind(this), this.signal);
+    addListener(globalThis, ["pagehide"], this.signal, () => void this.reportStop());
+  }
+
+  /** Aborted when the playback is closed or has been ended. */
+  get signal(): AbortSignal {
+    return this.lifetime.signal;
+  }
+
+  /** Returns whether `url` names a file of this playback, which a licence server's URL does not, for example. */
+  hasFile(url: string): boolean {
+    return url.startsWith(this.url);
+  }
+
+  /**
+   * Requires `hasFile(url)`. It repeats failed requests itself, and rejects with an HttpError if a gateway's error is
+   * final, or after 30 s without a byte.
+   */
+  loadFile(url: string, signal: AbortSignal, onProgress: ProgressListener = () => undefined): Promise<ArrayBuffer> {
+    return this.files.loadFile(url.slice(this.url.length).replace(/[?#].*/, ""), signal, onProgress);
+  }
+
+  /** Rejects with the reason why no gateway serves the playback now, which the streaming libraries do not expose. */
+  async checkAccess(signal: AbortSignal): Promise<void> {
+    await this.gateways.fetchFile("master.m3u8", { signal, isSingleRound: true });
+  }
+
+  /** Resolves when a gateway has stored the report, and rejects if none has. The later of two calls wins. */
+  async reportPosition(seconds: number, state: PlayerState, signal = new AbortController().signal): Promise<void> {
+    const body = this.formatReport({ seconds, state });
+    await this.gateways.fetchFile("position", { signal, createBody: () => body, isSingleRound: true });
+  }
+
+  /** Stores the position and ends the reservation. Call it before you destroy the library's player. */
+  async close(): Promise<void> {
+    if (this.signal.aborted) return;
+    this.lifetime.abort();
+    if (this.options.reportsPosition !== false) await this.reportStop();
+  }
+
+  private reportStop(): Promise<void> {
+    // Without that report, the reservation ends by itself.
+    const report: PositionReport = { seconds: this.tracker.getReport().seconds, state: "stopped" };
+    return this.sendReport(() => report, new AbortController().signal).catch(() => undefined);
+  }
+
+  private formatReport({ seconds, state }: PositionReport): string {
+    return JSON.stringify({ position_s: seconds, state, sequence: ++this.reportSequence });
+  }
+
+  private async sendReport(getReport: () => PositionReport, signal: AbortSignal): Promise<void> {
+    await this.gateways.fetchFile("position", { signal, createBody: () => this.formatReport(getReport()) });
+  }
+
+  private handleReportFailure(error: unknown): boolean {
+    if (![401, 403, 404].includes(getErrorStatus(error))) return true;
+    this.lifetime.abort();
+    this.options.onEnded?.(error as HttpError);
+    return false;
+  }
+
+  private getPlayhead(): Playhead {
+    const { currentTime, playbackRate, readyState, seeking, HAVE_CURRENT_DATA } = this.options.video;
+    const isWaiting = seeking || readyState < HAVE_CURRENT_DATA;
+    const isUnset = isWaiting && !seeking && currentTime === 0;
+    return { seconds: isUnset ? this.tracker.getReport().seconds : currentTime, rate: playbackRate, isWaiting };
+  }
+}
+
+/** Admits a playback of `signedUrl`, which is any URL of a link. Rejects with an HttpError if a gateway refuses it. */
+export async function openPlayback(signedUrl: string, options: PlaybackOptions): Promise<Playback> {
+  const gateways = new GatewayClient(signedUrl, options.gateways ?? []);
+  const info = await gateways.openPlayback({
+    title: options.title,
+    stream_id: options.streamId,
+    replaces_revoked_stream: options.replacesRevokedStream,
+    delivery: options.delivery ?? "direct",
+  });
+  return new Playback(gateways, info, options);
+}

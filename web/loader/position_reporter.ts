@@ -1,0 +1,85 @@
+const REPORT_INTERVAL_MS = 1000;
+
+export type PlayerState = "playing" | "seeking" | "stalled" | "paused" | "stopped";
+
+export interface PositionReport {
+  seconds: number;
+  state: PlayerState;
+}
+
+/** Stores the latest result of `getReport`. Rejects if that has failed, or after `signal`. */
+export type ReportSender = (getReport: () => PositionReport, signal: AbortSignal) => Promise<void>;
+
+/** Follows a video element. It knows the viewer's position also while the element has no frame of the playback. */
+export class PlayheadTracker {
+  private hasFrame = false;
+
+  constructor(
+    private readonly video: HTMLMediaElement,
+    private seconds: number,
+    signal: AbortSignal,
+  ) {
+    addListener(video, ["loadeddata", "emptied"], signal, ({ type }) => (this.hasFrame = type === "loadeddata"));
+  }
+
+  getReport(): PositionReport {
+    const { video } = this;
+    if (!this.hasFrame || video.readyState === video.HAVE_NOTHING) return { seconds: this.seconds, state: "seeking" };
+    this.seconds = video.currentTime;
+    const isStalled = video.readyState < video.HAVE_FUTURE_DATA;
+    const playState = video.seeking ? "seeking" : isStalled ? "stalled" : "playing";
+    return { seconds: this.seconds, state: video.ended ? "stopped" : video.paused ? "paused" : playState };
+  }
+}
+
+export function addListener(
+  target: EventTarget,
+  types: string[],
+  signal: AbortSignal,
+  listener: (event: Event) => void,
+): void {
+  for (const type of types) {
+    target.addEventListener(type, listener);
+    signal.addEventListener("abort", () => target.removeEventListener(type, listener));
+  }
+}
+
+/**
+ * Reports each change of state at once, in place of a report in flight, and otherwise every second unless the video is
+ * paused or has ended. `onFailure` returns whether to continue.
+ */
+export function reportPositions(
+  video: HTMLMediaElement,
+  tracker: PlayheadTracker,
+  sendReport: ReportSender,
+  onFailure: (error: unknown) => boolean,
+  signal: AbortSignal,
+): void {
+  let controller = new AbortController();
+  let timer = 0;
+  const cancelReport = (): void => {
+    clearTimeout(timer);
+    controller.abort();
+  };
+  const startReport = (): void => {
+    cancelReport();
+    const current = (controller = new AbortController());
+    const nextMs = performance.now() + REPORT_INTERVAL_MS;
+    let sentState: PlayerState | undefined;
+    const getReport = (): PositionReport => {
+      const report = tracker.getReport();
+      sentState = report.state;
+      return report;
+    };
+    const scheduleReport = (): void => {
+      if (!current.signal.aborted) timer = setTimeout(startReport, nextMs - performance.now());
+    };
+    sendReport(getReport, current.signal).then(
+      () => sentState === "paused" || sentState === "stopped" || scheduleReport(),
+      (error: unknown) => current.signal.aborted || !onFailure(error) || scheduleReport(),
+    );
+  };
+  addListener(video, ["play", "pause", "seeking", "ended"], signal, startReport);
+  signal.addEventListener("abort", cancelReport);
+  startReport();
+}

@@ -1,0 +1,81 @@
+import { getErrorStatus } from "./http_error.js";
+import type { Playback } from "./playback.js";
+import { sampleProgress } from "./progress_sampler.js";
+
+// The parts of Shaka Player that the adapter uses, so that the package depends on no library.
+interface Request {
+  method: string;
+  retryParameters: object;
+}
+type ProgressCallback = (durationMs: number, byteCount: number, remainingBytes: number) => void;
+type Plugin = (
+  url: string,
+  request: Request,
+  type: unknown,
+  onProgress: ProgressCallback,
+  ...rest: unknown[]
+) => unknown;
+interface Library {
+  net: {
+    HttpFetchPlugin: { parse: Plugin };
+    NetworkingEngine: { registerScheme(scheme: string, plugin: Plugin, priority: undefined, hasProgress: true): void };
+  };
+  util: {
+    AbortableOperation: new (promise: Promise<unknown>, onAbort: () => Promise<void>) => unknown;
+    Error: (new (severity: number, category: number, code: number, ...data: unknown[]) => Error) &
+      Record<"Severity" | "Category" | "Code", Record<string, number>>;
+  };
+}
+
+/** Shaka Player's plug-ins are global, and it chooses one before a player's request filters have run. */
+const playbacks = new Set<Playback>();
+
+function loadFile(
+  { util }: Library,
+  playback: Playback,
+  url: string,
+  type: unknown,
+  request: Request,
+  reportProgress: ProgressCallback,
+): unknown {
+  // The loader has its own timeouts, and a node may leave an early request silent.
+  request.retryParameters = { ...request.retryParameters, connectionTimeout: 0, stallTimeout: 0 };
+  const controller = new AbortController();
+  const onProgress = sampleProgress(({ loadedBytes, totalBytes }, byteCount, durationMs) =>
+    reportProgress(durationMs, byteCount, totalBytes - loadedBytes),
+  );
+  const convertError = (error: unknown): never => {
+    const { Severity, Category, Code } = util.Error;
+    const status = getErrorStatus(error);
+    const severity = status === 401 || status === 403 ? Severity.CRITICAL : Severity.RECOVERABLE;
+    if (controller.signal.aborted) throw new util.Error(severity, Category.NETWORK, Code.OPERATION_ABORTED, url, type);
+    if (status === 0) throw new util.Error(severity, Category.NETWORK, Code.HTTP_ERROR, url, error, type);
+    throw new util.Error(severity, Category.NETWORK, Code.BAD_HTTP_STATUS, url, status, String(error), {}, type);
+  };
+  const response = playback
+    .loadFile(url, controller.signal, onProgress)
+    .then((data) => ({ uri: url, originalUri: url, originalRequest: request, data, status: 200, headers: {} }));
+  return new util.AbortableOperation(response.catch(convertError), () => Promise.resolve(controller.abort()));
+}
+
+/**
+ * Call it before `player.load`. `shaka` is the library's namespace. This replaces the plug-in of the playback's scheme,
+ * and passes other URLs, such as those of licences, to Shaka Player's default one.
+ */
+export function attachShakaLoader(
+  playback: Playback,
+  player: { configure(name: string, value: unknown): unknown },
+  shaka: object,
+): void {
+  const library = shaka as Library;
+  const plugin: Plugin = (url, request, type, onProgress, ...rest) => {
+    const owner = request.method === "GET" && [...playbacks].find((candidate) => candidate.hasFile(url));
+    if (owner) return loadFile(library, owner, url, type, request, onProgress);
+    return library.net.HttpFetchPlugin.parse(url, request, type, onProgress, ...rest);
+  };
+  library.net.NetworkingEngine.registerScheme(playback.url.split(":")[0], plugin, undefined, true);
+  playbacks.add(playback);
+  playback.signal.addEventListener("abort", () => playbacks.delete(playback));
+  // The playlists' times are exact, so a seek need not load the segment before its target.
+  player.configure("streaming.inaccurateManifestTolerance", 0);
+}

@@ -1,0 +1,43 @@
+// When a segment is due, and when the first one of a start or seek may play. This module has no clock and no I/O.
+import { FAILOVER_SLACK_MS } from "./transfer_policy.js";
+
+export const MAX_WITHHOLDING_MS = 4000;
+/** The segments of video and audio begin within this time of each other. */
+const ALIGNMENT_SECONDS = 0.25;
+const MAX_SEGMENT_SECONDS = 12;
+/** Nodes treat any shorter time to a deadline as this one. */
+const MIN_NODE_LEAD_SECONDS = 3;
+
+export interface TimeSpan {
+  startSeconds: number;
+  endSeconds: number;
+}
+
+export interface Playhead {
+  /** Before the first frame, a library may not have set it yet. */
+  seconds: number;
+  rate: number;
+  /** The element has no frame at `seconds` yet, after a start or a seek. */
+  isWaiting: boolean;
+}
+
+/** `playableMs` is how long the first segment of a start or seek will play; null if it ends before the playhead. */
+export type Urgency = { leadMs: number } | { leadMs: null; playableMs: number | null };
+
+/** `previousEndSeconds` is the end of the last requested segment of the same kind, in any rendition. */
+export function decideUrgency(segment: TimeSpan, playhead: Playhead, previousEndSeconds: number | null): Urgency {
+  const toMs = (seconds: number): number => (1000 * Math.max(0, seconds)) / (playhead.rate || 1);
+  const leadSeconds = segment.startSeconds - playhead.seconds;
+  if (!playhead.isWaiting) return { leadMs: toMs(leadSeconds) };
+  const playableSeconds = segment.endSeconds - playhead.seconds;
+  if (leadSeconds < ALIGNMENT_SECONDS && playableSeconds > -MAX_SEGMENT_SECONDS)
+    return { leadMs: null, playableMs: playableSeconds > 0 ? toMs(playableSeconds) : null };
+  if (Math.abs(segment.startSeconds - (previousEndSeconds ?? Infinity)) < ALIGNMENT_SECONDS)
+    return { leadMs: toMs(Math.min(leadSeconds, MIN_NODE_LEAD_SECONDS)) };
+  return { leadMs: null, playableMs: toMs(segment.endSeconds - segment.startSeconds) };
+}
+
+/** Returns whether a segment that is due in `playableMs`, and needs `remainingMs` more, would survive a failover. */
+export function canSurviveFailover(remainingMs: number, playableMs: number): boolean {
+  return remainingMs + FAILOVER_SLACK_MS <= playableMs;
+}
