@@ -50,6 +50,10 @@ paths:
                 replaces_revoked_stream:
                   type: boolean
                   description: If that stream is revoked, admit a new one at its position instead of answering 404.
+                delivery:
+                  enum: [gateway, direct]
+                  default: gateway
+                  description: Only a [loader](loader-protocol.md) may ask for `direct`. Its maps tell whether it got that.
       responses:
         "200":
           description: The playback.
@@ -78,6 +82,7 @@ paths:
                       If not 0, the first keyframe is this long before time 0, where a browser drops it and its GOP.
                       Delay the media by this much to show that GOP.
                   url: {type: string, description: "The playback's directory, relative to this request."}
+                  gateways: {type: array, items: {type: string}, description: The gateway's `failover_urls`.}
         default: *error
   /links/{token}/{manifest}:
     parameters:

@@ -14,6 +14,8 @@ struct GatewayOptions {
   std::string listen = "127.0.0.1:7420";
   std::string metrics_listen;  // Apart from `listen`, which is public. If it is empty, metrics are not served.
   std::vector<std::string> headends;
+  // The origins at which players reach the gateways. A loader moves to another of them if its own fails.
+  std::vector<std::string> failover_urls;
   // The rate of the gateway's link, each way. New playbacks are refused when their bitrates no longer fit.
   double link_mbit = 10'000;
   // The part of `link_mbit` that only playbacks taken over from another gateway may use.
@@ -28,6 +30,7 @@ struct GatewayOptions {
     visit("listen", listen, kListenSyntax);
     visit("metrics_listen", metrics_listen, kListenSyntax);
     visit("headends", headends, kHttpServerSyntax);
+    visit("failover_urls", failover_urls, kOriginSyntax);
     visit("link_mbit", link_mbit, 0.01);
     visit("takeover_reserve_mbit", takeover_reserve_mbit);
     visit("max_playbacks_per_url", max_playbacks_per_url);

@@ -57,7 +57,7 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
-  const Result<Json> body = call.ParseBody({"title", "stream_id", "replaces_revoked_stream"});
+  const Result<Json> body = call.ParseBody({"title", "stream_id", "replaces_revoked_stream", "delivery"});
   if (!body) return call.Fail(ForwardError(body));
   const auto title = GetJsonField<std::string>(*body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
@@ -70,6 +70,9 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (!stream_id) return call.Fail(ForwardError(stream_id));
   const auto replaces_revoked_stream = GetJsonField<bool>(*body, "replaces_revoked_stream", false);
   if (!replaces_revoked_stream) return call.Fail(ForwardError(replaces_revoked_stream));
+  const auto delivery = GetJsonField<std::string>(*body, "delivery", "gateway");
+  if (delivery != "gateway" && delivery != "direct")
+    return call.Fail(MakeError(ErrorCode::kInvalidArgument, R"(the field "delivery" must be gateway or direct)"));
   if (link.title().empty()) link.set_title(*title);
 
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
@@ -82,10 +85,13 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"long_gops", long_gops},
                     {"hidden_start_s", HasHiddenStart(started.files.presentation()) ? ToSeconds(kVideoPreRoll) : 0},
-                    {"url", FormatPlaybackUrl(shard.keys, started)}});
+                    {"url", FormatPlaybackUrl(shard.keys, started)},
+                    {"gateways", shard.failover_urls}});
   };
   shard.starter.StartPlayback(std::move(link), *stream_id,
-                              {.is_aborted = call.GetAbortFlag(), .replaces_revoked_stream = *replaces_revoked_stream},
+                              {.is_aborted = call.GetAbortFlag(),
+                               .replaces_revoked_stream = *replaces_revoked_stream,
+                               .is_direct = delivery == "direct"},
                               call.ContinueWith(describe_playback));
 }
 

@@ -1,6 +1,7 @@
 #include "auth/signed_url.h"
 #include "gateway/playback/segment_index.h"
 #include "gateway/routes.h"
+#include "gateway/segment_map.h"
 #include "packaging/hls/hls_playlist.h"
 #include "protocol/json_fields.h"
 
@@ -66,6 +67,10 @@ Result<> CheckFileExists(const FileName& file, size_t segment_count, size_t subt
 void SendOpenFile(const PlayerCall& call, FileName file, uint32_t video_timescale, Playback& playback,
                   PresentationFiles& files) {
   if (file.kind != FileName::Kind::kManifest) file.location = playback.ResolveTrack(file.location);
+  if (!file.track_path.empty() && file.name == kSegmentMapFileName) {
+    const Result<std::string> map = WriteSegmentMap(files, call.GetParameter("track"), playback.GetGrant());
+    return map ? call.ReplyText("application/json", *map) : call.Fail(ForwardError(map));
+  }
   if (!file.track_path.empty()) {
     const Result<FilePlan> plan = files.PlanFile(files.FindTrack(file.location)
                                                      ? files.presentation().GetTrackDirectory(file.location) + file.name

@@ -12,11 +12,13 @@ struct Shard {
   Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
       : runtime(worker),
         keys(std::move(initial_keys)),
+        failover_urls(options.failover_urls),
         playbacks(runtime, keys, options, link_budget),
         starter(runtime.loop, playbacks) {}
 
   Runtime runtime;
   KeyRing keys;
+  std::vector<std::string> failover_urls;
   PlaybackTable playbacks;
   PlaybackStarter starter;
 };

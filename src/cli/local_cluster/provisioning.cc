@@ -163,6 +163,17 @@ class ConfigWriter {
     }
   }
 
+  // Requires the configurations of all gateways. A running gateway lists an added one after its next start.
+  void WriteFailoverUrls() const {
+    if (topology_.gateway_count < 2 || settings_["gateway"]["failover_urls"]) return;
+    for (const BackgroundProcess& gateway : directory_.ListProcesses(ProcessKind::kGateway)) {
+      const auto config_file = directory_.GetConfigFile(ProcessKind::kGateway, gateway.name);
+      toml::table config = ReadTomlFile(config_file);
+      config.insert_or_assign("failover_urls", ListUrls(ProcessKind::kGateway));
+      WriteTomlFile(config_file, config);
+    }
+  }
+
   void WriteClientConfig() const {
     toml::table config{{"headends", ListUrls(ProcessKind::kHeadend)}, {"key_file", kKeyFile}};
     if (topology_.gateway_count > 0) config.insert("gateway", ListUrls(ProcessKind::kGateway).front());
@@ -247,6 +258,7 @@ void ProvisionCluster(ClusterDirectory& directory, ClusterTopology topology) {
   for (const auto kind : {ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway}) {
     writer.WriteDaemonConfigs(kind);
   }
+  writer.WriteFailoverUrls();
   writer.WriteClientConfig();
 }
 

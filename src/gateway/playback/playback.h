@@ -32,6 +32,8 @@ class Playback final : private SessionPool::Observer {
   ~Playback() override;
 
   [[nodiscard]] const proto::PlaybackClaims& claims() const { return claims_; }
+  // Requires open files.
+  [[nodiscard]] const StreamGrant& GetGrant() const { return connection_->pool.admission(); }
   [[nodiscard]] bool has_reservation() const { return reservation_.has_value(); }
   // Returns since when a player without reports has made no request, if that is over a minute.
   [[nodiscard]] std::optional<TimePoint> GetAbandonmentTime() const;

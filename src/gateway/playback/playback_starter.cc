@@ -120,6 +120,7 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
   const proto::PlaybackClaims& claims = start->claims;
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
+  start->adaptivity.is_direct = start->options.is_direct;
   const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
   if (claims.stream_id() != 0) {
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),

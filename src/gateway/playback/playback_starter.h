@@ -20,6 +20,8 @@ struct StartOptions {
   bool is_for_manifest = false;
   // If the resumed stream is revoked, a new one is admitted at its position.
   bool replaces_revoked_stream = false;
+  // The player has a loader, which can fetch from the nodes.
+  bool is_direct = false;
 };
 
 // Admits new playbacks and resumes streams. A playback gets the highest rendition for which both the gateway's link and
