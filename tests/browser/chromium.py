@@ -12,9 +12,9 @@ CHROMIUM_FLAGS = (
 )
 
 
-def start_chromium() -> Chrome:
+def start_chromium(*flags: str) -> Chrome:
     options = ChromeOptions()
-    options.arguments.extend(CHROMIUM_FLAGS.split())
+    options.arguments.extend([*CHROMIUM_FLAGS.split(), *flags])
     if os.geteuid() == 0:
         options.arguments.append("--no-sandbox")  # Chromium does not start as root with its sandbox.
     return Chrome(options=options, service=Service(shutil.which("chromedriver") or "chromedriver"))

@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
+from tests.support.local_cluster import LocalCluster
 from tests.support.programs import run_program
 from tools.checker.run_directory import RunDirectory, check_run
 
@@ -56,6 +57,15 @@ class LoadRun:
 
     def run_command(self, command: str, *flags: object, check: bool = True) -> str:
         return run_program(command, self.directory.scenario, *flags, program="stripecast-load", check=check).stdout
+
+    def ingest_library(self, cluster: LocalCluster) -> list[str]:
+        """Returns the flags that select the cluster."""
+        token_path = self.directory.path / "token"
+        token_path.write_text(cluster.issue_token("admin"))
+        flags = [f"--headend={cluster.headend_urls[0]}", f"--token-file={token_path}"]
+        flags += ["--tls=always", f"--ca-file={cluster.ca_file}"] if cluster.ca_file.exists() else []
+        self.run_command("ingest", *flags)
+        return flags
 
     def play_and_check(self, command: str, *flags: object) -> dict[str, Any]:
         """Returns the report."""

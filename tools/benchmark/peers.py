@@ -50,7 +50,7 @@ class Nginx(Peer):
     """Static files, each on two servers."""
 
     store_flags = ("--two-copies",)
-    progress_timeout_s = 1
+    progress_timeout_s = 0.75
 
     def __init__(self, servers: list[Server], configurator: Configurator, openssl_directory: Path | None) -> None:
         """`openssl_directory` contains the libssl.so.3 and libcrypto.so.3 that replace those of the system."""

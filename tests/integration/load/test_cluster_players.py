@@ -22,15 +22,6 @@ from tools.nginx import start_nginx
 MIXED_PLAYERS = {"library": 0.34, "http_tuned": 0.33, "http_default": 0.33}
 
 
-def ingest_library(run: LoadRun, cluster: LocalCluster) -> list[str]:
-    """Returns the flags that select the cluster."""
-    token_path = run.directory.path / "token"
-    token_path.write_text(cluster.issue_token("admin"))
-    flags = [f"--headend={cluster.headend_urls[0]}", f"--token-file={token_path}"]
-    run.run_command("ingest", *flags)
-    return flags
-
-
 @contextmanager
 def start_proxy(url: str, is_refused: Callable[[str], bool]) -> Iterator[tuple[str, list[tuple[str, int]]]]:
     """Yields its URL, and each request as "METHOD PATH BODY" with its status. A refused request gets 404."""
@@ -72,10 +63,10 @@ def test_all_kinds_play_seek_and_resume(tmp_path: Path, start_cluster: StartClus
     ]
     viewers = {"count": 9, "players": MIXED_PLAYERS, "accounts": 5, "max_streams": 2}
     run = LoadRun(tmp_path / "run", duration_s=11, viewers=viewers, events=events)
-    flags = ingest_library(run, cluster)
+    flags = run.ingest_library(cluster)
     report = run.play_and_check("play", *flags, *(f"--gateway={url}" for url in cluster.gateway_urls))
     assert report["failures"] == []
-    assert 0.5 < report["gateway_byte_share"] < 0.85 and report["top_quality_share"] > 0.9
+    assert 0.2 < report["gateway_byte_share"] < 0.45 and report["top_quality_share"] > 0.9
     assert len(run.list_events("resume")) >= 9
     assert {fields[3] for fields in run.list_events("request")} == set(MIXED_PLAYERS)
     assert cluster.run_json("accounts", "positions", "account-4")
@@ -87,7 +78,7 @@ def test_stalled_player_resumes_in_the_unit_that_it_shows(tmp_path: Path, cluste
     library = {"ladder": None, "audio_tracks": None, "vbr_peak_ratio": 1}
     events = [{"at_s": 9.5, "action": "reconnect", "fraction": 1}]
     run = LoadRun(tmp_path / "run", duration_s=12, viewers=viewers, library=library, events=events)
-    report = run.play_and_check("play", *ingest_library(run, cluster), f"--gateway={cluster.gateway_url}")
+    report = run.play_and_check("play", *run.ingest_library(cluster), f"--gateway={cluster.gateway_url}")
     assert (report["stalled_viewers"], len(run.list_events("admitted")), report["position_violations"]) == (2, 4, 0)
 
 
@@ -101,7 +92,7 @@ def test_only_abandoned_sessions_stay_active(
         {"at_s": 4, "action": "reconnect", "fraction": 1}
     ]  # Too late to happen; every player learns its stream id.
     run = LoadRun(tmp_path / "run", duration_s=4, viewers=viewers, library=library, events=events)
-    run.play_and_check("play", *ingest_library(run, cluster), f"--gateway={cluster.gateway_url}")
+    run.play_and_check("play", *run.ingest_library(cluster), f"--gateway={cluster.gateway_url}")
     sessions = run.read_sessions()
     for viewer in range(3):  # One of each kind.
         assert ("abandon" if abandon_fraction else "close") in sessions[viewer, 0]
@@ -112,7 +103,7 @@ def test_only_abandoned_sessions_stay_active(
 def test_default_player_opens_the_signed_url_and_reports_only_its_stop(tmp_path: Path, cluster: LocalCluster) -> None:
     viewers = {"count": 2, "players": {"http_default": 1}, "session_mean_s": 0.3}
     run = LoadRun(tmp_path / "run", duration_s=3, viewers=viewers, expect={"min": {"viewers_mean": 0}})
-    flags = ingest_library(run, cluster)
+    flags = run.ingest_library(cluster)
     with start_proxy(cluster.gateway_url, lambda _request: False) as (url, exchanges):
         assert run.play_and_check("play", *flags, f"--gateway={url}")["failures"] == []
     starts = [request for request, _ in exchanges if " /links/" in request]
@@ -127,7 +118,7 @@ def test_unstopped_stream_displaces_no_viewer_of_its_account(
     viewers = {"count": 6, "players": {"http_tuned": 1}, "session_mean_s": 2, "abandon_fraction": abandon_fraction}
     viewers |= {"accounts": 3, "max_streams": 2}
     run = LoadRun(tmp_path / "run", duration_s=6, viewers=viewers, library={"ladder": None, "audio_tracks": None})
-    flags = ingest_library(run, cluster)
+    flags = run.ingest_library(cluster)
     with start_proxy(cluster.gateway_url, lambda request: refuses_stops and '"stopped"' in request) as (url, _):
         run.play_and_check("play", *flags, f"--gateway={url}")
     assert len(run.list_events("admitted")) > 6 and run.list_events("error") == []
@@ -142,7 +133,7 @@ def test_group_of_an_http_player_is_recorded_although_a_lookup_fails(
     tmp_path: Path, cluster: LocalCluster, changes: dict[str, object]
 ) -> None:
     run = LoadRun(tmp_path / "run", duration_s=5, cluster={"groups": 2}, viewers={"count": 2}, **changes)
-    headend_flag, token_flag = ingest_library(run, cluster)
+    headend_flag, token_flag = run.ingest_library(cluster)
     refused_requests: set[str] = set()
 
     def refuse_first_lookup(request: str) -> bool:
@@ -158,7 +149,7 @@ def test_group_of_an_http_player_is_recorded_although_a_lookup_fails(
 
 def test_read_back_finds_other_samples(tmp_path: Path, cluster: LocalCluster) -> None:
     run = LoadRun(tmp_path / "run")
-    flags = ingest_library(run, cluster)
+    flags = run.ingest_library(cluster)
     assert len(run.run_command("read-back", *flags).splitlines()) == 2
     # These titles have the same names, and differ only in their lowest rendition.
     other_run = LoadRun(tmp_path / "other", library={"ladder": [0.5, 0.26]})
@@ -169,7 +160,7 @@ def test_read_back_finds_other_samples(tmp_path: Path, cluster: LocalCluster) ->
 def test_shipped_nginx_configuration_hides_a_dead_gateway(tmp_path: Path, start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     run = LoadRun(tmp_path / "run", duration_s=5)
-    flags = ingest_library(run, cluster)
+    flags = run.ingest_library(cluster)
     values = {f"gateway_{index}": urlsplit(url).netloc for index, url in enumerate(cluster.gateway_urls)}
     values |= {"listen": "@listen@", "scheme": "http"}
     template = (REPOSITORY / "packaging/nginx.conf").read_text()

@@ -1,14 +1,11 @@
 #include "tools/load/http/gateway_player.h"
 
 #include "base/exceptions.h"
+#include "tools/load/http/loader.h"
 #include "tools/load/http/position_reporter.h"
 
 namespace stripecast {
 namespace {
-
-// The wait for a playback before the next gateway is asked, and the wait for the last gateway.
-constexpr Duration kOpenTimeout = 2s;
-constexpr Duration kLastOpenTimeout = 20s;
 
 struct OpenedPlayback {
   StreamId stream_id{};
@@ -35,13 +32,9 @@ Result<std::string> FindPlaybackDirectory(std::string_view master_playlist) {
 class GatewayPlayer final : public Player {
  public:
   GatewayPlayer(const PlayerContext& context, HeadendClient& headends, const std::vector<ServerHandle>& gateways)
-      : context_(context),
-        headends_(headends),
-        gateways_(gateways, session_.seed),
-        pool_(context.runtime),
-        policy_(CreateFetchPolicy(session_.kind, context.runtime.loop, gateways_)) {}
+      : context_(context), headends_(headends), gateways_(gateways, session_.seed), pool_(context.runtime) {}
 
-  void RequestStream() override { open_target_.empty() ? SignUrl() : OpenPlayback(1); }
+  void RequestStream() override { open_target_.empty() ? SignUrl() : OpenPlayback(); }
 
   void Seek(UnitIndex unit) override {
     playback_->Seek(unit);
@@ -76,29 +69,23 @@ class GatewayPlayer final : public Player {
           ResolveTarget(url->value("hls_path", ""), OpensSignedUrl() ? "master.m3u8" : "playbacks");
       if (!target) return context_.observer.OnError(target.error());
       open_target_ = *target;
-      OpenPlayback(1);
+      OpenPlayback();
     }));
   }
 
-  void OpenPlayback(size_t attempt_number) {
-    const Json body = session_.stream_id ? Json{{"stream_id", FormatId(*session_.stream_id)}} : Json::object();
-    const ServerHandle gateway = gateways_.SelectServer({});
-    const bool is_last = attempt_number == gateways_.gateway_count();
-    auto handle_response = [=, this](const Result<HttpResponse>& response) {
+  void OpenPlayback() {
+    Json body = session_.stream_id ? Json{{"stream_id", FormatId(*session_.stream_id)}} : Json::object();
+    if (session_.kind == PlayerKind::kHttpTuned) body["delivery"] = "direct";
+    auto handle_response = [this](const Result<HttpResponse>& response) {
       if (OpensSignedUrl() && response && response->status == 200)
         return PlayMasterPlaylist(AsText(response->body.span()));
       const ApiResult answer = response ? DecodeApiResult(*response) : std::unexpected(ApiError{response.error()});
-      if (answer) return StartPlayback(*answer);
-      gateways_.AvoidServer(gateway);
-      if (response || is_last) return context_.observer.OnRequestFailed(answer.error());
-      context_.log.RecordEvent("retry {} start: {}", gateway->address, answer.error().message);
-      OpenPlayback(attempt_number + 1);
+      answer ? StartPlayback(*answer) : context_.observer.OnRequestFailed(answer.error());
     };
     const HttpRequest request = OpensSignedUrl()
                                     ? HttpRequest{.target = open_target_}
                                     : HttpRequest{.method = "POST", .target = open_target_, .body = body.dump()};
-    exchange_ = HttpExchange::Start(pool_, gateway, request, is_last ? kLastOpenTimeout : kOpenTimeout, nullptr,
-                                    std::move(handle_response));
+    opener_.emplace(FetchContext{pool_, gateways_, context_.log}, request, std::move(handle_response));
   }
 
   void StartPlayback(const Json& body) {
@@ -123,9 +110,13 @@ class GatewayPlayer final : public Player {
 
   void CreatePlayback(StreamId stream_id, const std::string& directory, UnitIndex unit) {
     context_.observer.OnAdmitted(stream_id, std::nullopt, unit);
-    const FetchContext fetch = {pool_, *policy_, context_.log};
-    playback_.emplace(context_, fetch, unit);
-    reporter_.emplace(fetch, directory + "position", [this](const Error& error) { context_.observer.OnError(error); });
+    const FetchContext fetch = {pool_, gateways_, context_.log};
+    fetcher_ = session_.kind == PlayerKind::kHttpTuned
+                   ? CreateLoader(fetch, LoaderPlayback{open_target_, FormatId(stream_id), directory})
+                   : CreateDefaultFetcher(fetch);
+    playback_.emplace(context_, *fetcher_, unit);
+    reporter_.emplace(context_, *fetcher_, directory + "position",
+                      [this](const Error& error) { context_.observer.OnError(error); });
   }
 
   void ReportChange() {
@@ -137,9 +128,9 @@ class GatewayPlayer final : public Player {
   HeadendClient& headends_;
   GatewayOrder gateways_;
   ConnectionPool pool_;
-  std::unique_ptr<FetchPolicy> policy_;
+  std::unique_ptr<Fetcher> fetcher_;
   std::string open_target_;  // Empty until the URL is signed.
-  std::unique_ptr<HttpExchange> exchange_;
+  std::optional<PlaybackOpener> opener_;
   std::optional<HlsPlayback> playback_;
   std::optional<PositionReporter> reporter_;
   Lifetime lifetime_;

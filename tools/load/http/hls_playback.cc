@@ -7,12 +7,12 @@ namespace stripecast {
 constexpr Duration kTunedBuffer = 6s;
 constexpr Duration kDefaultBuffer = 30s;
 
-HlsPlayback::HlsPlayback(const PlayerContext& context, FetchContext fetch, UnitIndex first_unit)
+HlsPlayback::HlsPlayback(const PlayerContext& context, Fetcher& fetcher, UnitIndex first_unit)
     : loop_(context.runtime.loop),
       session_(context.session),
       log_(context.log),
       observer_(context.observer),
-      fetch_(fetch),
+      fetcher_(fetcher),
       buffer_unit_count_((session_.kind == PlayerKind::kHttpDefault ? kDefaultBuffer : kTunedBuffer) /
                          kGeneratedUnitDuration),
       next_received_(first_unit),
@@ -21,7 +21,7 @@ HlsPlayback::HlsPlayback(const PlayerContext& context, FetchContext fetch, UnitI
 
 void HlsPlayback::DownloadMasterPlaylist(const std::string& target) {
   master_download_ = DownloadText(
-      fetch_, target, {}, [this, target](const Result<std::string>& text) { HandleMasterPlaylist(text, target); });
+      fetcher_, target, {}, [this, target](const Result<std::string>& text) { HandleMasterPlaylist(text, target); });
 }
 
 void HlsPlayback::HandleMasterPlaylist(const Result<std::string>& text, std::string_view target) {
@@ -29,9 +29,9 @@ void HlsPlayback::HandleMasterPlaylist(const Result<std::string>& text, std::str
   Result<MasterPlaylist> playlist = ParseMasterPlaylist(*text, target, session_.title.layout);
   if (!playlist) return Fail(playlist.error());
   variants_ = std::move(playlist->variants);
-  for (const ListedTrack& variant : variants_) video_loaders_.emplace_back(fetch_, session_.title, variant);
+  for (const ListedTrack& variant : variants_) video_loaders_.emplace_back(loop_, fetcher_, session_.title, variant);
   if (const std::vector<ListedTrack>& tracks = playlist->audio_tracks; !tracks.empty()) {
-    audio_loader_.emplace(fetch_, session_.title, tracks[session_.seed % tracks.size()]);
+    audio_loader_.emplace(loop_, fetcher_, session_.title, tracks[session_.seed % tracks.size()]);
   }
   log_.RecordEvent("listed {}", variants_.front().track);
   LoadNextUnit();
@@ -77,8 +77,12 @@ void HlsPlayback::LoadNextUnit() {
   const Duration buffered = (next_received_ * kGeneratedUnitDuration) - GetPosition();
   const double fullness = ToSeconds(buffered) / ToSeconds(buffer_unit_count_ * kGeneratedUnitDuration);
   const auto handle_segment = std::bind_front(&HlsPlayback::HandleSegment, this);
-  video_loaders_[quality_.SelectVariant(variants_, fullness)].LoadSegment(next_received_, handle_segment);
-  if (audio_loader_) audio_loader_->LoadSegment(next_received_, handle_segment);
+  const auto get_lead = [this]() -> std::optional<Duration> {
+    if (phase_ == Phase::kSeeking && next_received_ == next_played_) return std::nullopt;
+    return (next_received_ * kGeneratedUnitDuration) - GetPosition();
+  };
+  video_loaders_[quality_.SelectVariant(variants_, fullness)].LoadSegment(next_received_, get_lead, handle_segment);
+  if (audio_loader_) audio_loader_->LoadSegment(next_received_, get_lead, handle_segment);
 }
 
 void HlsPlayback::HandleSegment(const Result<LoadedSegment>& segment) {
@@ -94,6 +98,7 @@ void HlsPlayback::FinishUnit() {
   DownloadSummary total;
   for (const LoadedSegment& segment : segments_) {
     receipt.tracks.emplace_back(segment.track, segment.digest);
+    receipt.is_reconstructed |= segment.transfer.is_reconstructed;
     total.byte_count += segment.transfer.byte_count;
     total.gateway_byte_count += segment.transfer.gateway_byte_count;
   }

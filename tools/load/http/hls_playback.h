@@ -13,7 +13,7 @@ class HlsPlayback {
   enum class Phase : uint8_t { kSeeking, kPlaying, kStalled };
 
   // The methods have the contracts of Player. The observer may destroy the playback in OnEnded and OnError.
-  HlsPlayback(const PlayerContext& context, FetchContext fetch, UnitIndex first_unit);
+  HlsPlayback(const PlayerContext& context, Fetcher& fetcher, UnitIndex first_unit);
 
   // One call of either method starts the playback. The second takes a playlist that was fetched from `target`.
   void DownloadMasterPlaylist(const std::string& target);
@@ -39,7 +39,7 @@ class HlsPlayback {
   const SessionPlan& session_;
   const SessionLog& log_;
   PlayerObserver& observer_;
-  FetchContext fetch_;
+  Fetcher& fetcher_;
   UnitIndex buffer_unit_count_;
 
   std::unique_ptr<Download> master_download_;

@@ -1,5 +1,7 @@
 #include "tools/load/http/http_exchange.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <boost/beast/http/basic_parser.hpp>
@@ -9,12 +11,12 @@ namespace {
 
 namespace http = boost::beast::http;
 
-// Enough for two connections to each server of a group of eight.
-constexpr size_t kMaxIdleConnectionCount = 16;
+// Enough for two connections to each node of the largest group, and those to the gateways.
+constexpr size_t kMaxIdleConnectionCount = 40;
 // All exchanges of a thread read into one buffer, which stays in the CPU's cache.
 constexpr size_t kReadLength = size_t{256} << 10;
 
-// Passes on the body of a response in place, and stores no header field.
+// Passes on the body of a response in place, and stores only Stripecast's own header fields.
 class ResponseParser final : public http::basic_parser<false> {
  public:
   // Without `on_body`, or if the status is not 2xx, body() collects the bytes.
@@ -23,7 +25,7 @@ class ResponseParser final : public http::basic_parser<false> {
     body_limit(kMaxHttpResponseBodyLength);
   }
 
-  [[nodiscard]] unsigned status() const { return status_; }
+  [[nodiscard]] const HttpResponse& head() const { return head_; }
   [[nodiscard]] const std::string& body() const { return body_; }
 
  private:
@@ -31,12 +33,12 @@ class ResponseParser final : public http::basic_parser<false> {
   using ParseError = boost::beast::error_code;
 
   void on_response_impl(int status, Text /*reason*/, int /*version*/, ParseError& /*error*/) override {
-    status_ = status;
+    head_.status = status;
   }
   size_t on_body_impl(Text bytes, ParseError& /*error*/) override {
     const std::string_view text(bytes.data(), bytes.size());
-    if (on_body_ && status_ / 100 == 2) {
-      on_body_(status_, AsBytes(text));
+    if (on_body_ && head_.status / 100 == 2) {
+      on_body_(head_, AsBytes(text));
     } else {
       body_ += text;
     }
@@ -47,21 +49,24 @@ class ResponseParser final : public http::basic_parser<false> {
   }
   void on_request_impl(http::verb /*method*/, Text /*method_name*/, Text /*target*/, int /*version*/,
                        ParseError& /*error*/) override {}
-  void on_field_impl(http::field /*field*/, Text /*name*/, Text /*value*/, ParseError& /*error*/) override {}
+  void on_field_impl(http::field /*field*/, Text name, Text value, ParseError& /*error*/) override {
+    const absl::string_view key(name.data(), name.size());
+    if (absl::StartsWithIgnoreCase(key, "stripecast-")) head_.headers[absl::AsciiStrToLower(key)] = std::string(value);
+  }
   void on_header_impl(ParseError& /*error*/) override {}
   void on_body_init_impl(const boost::optional<uint64_t>& /*length*/, ParseError& /*error*/) override {}
   void on_chunk_header_impl(uint64_t /*length*/, Text /*extensions*/, ParseError& /*error*/) override {}
   void on_finish_impl(ParseError& /*error*/) override {}
 
   BodyHandler on_body_;
-  unsigned status_ = 0;
+  HttpResponse head_;
   std::string body_;
 };
 
 std::string FormatRequest(const HttpServerAddress& server, const HttpRequest& request) {
   std::string text = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, request.target, server.address);
   for (const auto& [name, value] : request.headers) text += fmt::format("{}: {}\r\n", name, value);
-  if (request.method == "GET") return text + "\r\n";
+  if (request.method != "POST") return text + "\r\n";
   return text + fmt::format("Content-Length: {}\r\n\r\n{}", request.body.size(), request.body);
 }
 
@@ -77,6 +82,7 @@ class HttpExchangeImpl final : public HttpExchange {
         done_(std::move(done)),
         progress_time_(pool.loop().Now()),
         timer_(pool.loop().CreateTimer([this] { CheckProgress(); })) {
+    parser_.skip(request.method == "HEAD");
     timer_->StartAfter(idle_timeout);
     SendRequest(pool.TakeConnection(*server_));
   }
@@ -113,7 +119,7 @@ class HttpExchangeImpl final : public HttpExchange {
     }
     if (!parser_.is_done()) return WaitForResponse();
     if (parser_.keep_alive() && unparsed_input_.empty()) pool_.ReturnConnection(*server_, std::move(connection_));
-    Finish(HttpResponse{.status = parser_.status(), .body = Buffer::CopyFrom(AsBytes(parser_.body()))});
+    Finish(HttpResponse{parser_.head().status, parser_.head().headers, Buffer::CopyFrom(AsBytes(parser_.body()))});
   }
 
   boost::beast::error_code ParseInput(std::string_view input) {

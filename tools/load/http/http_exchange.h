@@ -37,14 +37,14 @@ class ConnectionPool {
 };
 
 // Receives a part of the body of a 2xx response.
-using BodyHandler = std::function<void(unsigned status, ByteSpan bytes)>;
+using BodyHandler = std::function<void(const HttpResponse& head, ByteSpan bytes)>;
 
 // One HTTP/1.1 request. Unlike HttpClient, it streams the response, and times out only while no byte arrives.
 // Destruction cancels it and closes its connection, also from inside `done`.
 class HttpExchange {
  public:
-  // Without `on_body`, or if the status is not 2xx, the response contains its body. The response has no headers. A
-  // failure is kTimeout or kUnavailable. `pool` must outlive the exchange.
+  // Without `on_body`, or if the status is not 2xx, the response contains its body. Its only headers are those
+  // that start with "stripecast-". A failure is kTimeout or kUnavailable. `pool` must outlive the exchange.
   static std::unique_ptr<HttpExchange> Start(ConnectionPool& pool, ServerHandle server, const HttpRequest& request,
                                              Duration idle_timeout, BodyHandler on_body, Completion<HttpResponse> done);
   virtual ~HttpExchange() = default;

@@ -60,7 +60,7 @@ TEST(GatewayOrderTest, SeedsGiveEveryOrderAndConcurrentFailuresAdvanceItOnce) {
     GatewayOrder order(gateways, seed);
     std::string names;
     for (int index = 0; index < 4; ++index) {
-      const ServerHandle gateway = order.SelectServer({});
+      const ServerHandle gateway = order.ListServers({}).front();
       names += gateway->address;
       order.AvoidServer(gateway);
       order.AvoidServer(gateway);

@@ -1,16 +1,15 @@
 #pragma once
 
-#include "tools/load/http/download.h"
 #include "tools/load/http/hls_playback.h"
 
 namespace stripecast {
 
-// Sends the position reports of one playback (docs/players.md). Each report replaces any that is in flight, and a
-// failed one is repeated with the position at that time.
+// Sends the position reports of one playback (docs/players.md). Each report replaces any that is in flight, and each
+// attempt has the position at its own time.
 class PositionReporter {
  public:
-  // `on_rejected` runs after a 4xx status for any report but the last, and may destroy the reporter.
-  PositionReporter(FetchContext context, std::string target, Callback<Error> on_rejected);
+  // `on_rejected` runs after a final error for any report but the last, and may destroy the reporter.
+  PositionReporter(const PlayerContext& context, Fetcher& fetcher, std::string target, Callback<Error> on_rejected);
 
   // Reports the state of `playback` now, and then every second unless it is paused. Call it after each change by the
   // viewer. `playback` must exist until ReportStop.
@@ -21,20 +20,18 @@ class PositionReporter {
 
  private:
   void SendReport();
-  void HandleResponse(const Result<HttpResponse>& response);
+  void HandleResponse(TimePoint send_time, const Result<DownloadSummary>& response);
+  std::string FormatReport(Duration position, std::string_view state);
 
-  FetchContext context_;
+  EventLoop& loop_;
+  const SessionLog& log_;
+  Fetcher& fetcher_;
   std::string target_;
   Callback<Error> on_rejected_;
-  const HlsPlayback* playback_ = nullptr;  // Null after ReportStop.
-  Duration stop_position_{};
-  Callback<bool> on_stopped_;
+  const HlsPlayback* playback_ = nullptr;
   uint64_t sequence_ = 0;
   bool is_change_acknowledged_ = false;
-  uint32_t stop_failure_count_ = 0;
-  FetchState state_;
-  FetchAttempt attempt_;
-  std::unique_ptr<HttpExchange> exchange_;
+  std::unique_ptr<Download> request_;
   std::unique_ptr<Timer> timer_;
 };
 

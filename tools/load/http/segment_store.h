@@ -11,7 +11,7 @@ struct SegmentStoreOptions {
   std::vector<std::string> servers;  // "host:port", group by group.
   // If false, the servers share their storage: a file is written to one and read from any.
   bool has_two_copies = false;
-  double progress_timeout_s = 1;  // For the fetch policy of `http_tuned`.
+  double progress_timeout_s = 0.75;  // The silence timeout of `http_tuned`.
   TlsOptions tls = {.mode = "off"};
 };
 

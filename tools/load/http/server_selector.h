@@ -15,7 +15,8 @@ struct FileLocation {
 class ServerSelector {
  public:
   virtual ~ServerSelector() = default;
-  virtual ServerHandle SelectServer(FileLocation location) = 0;
+  // Returns at least one, the best first.
+  virtual std::vector<ServerHandle> ListServers(FileLocation location) = 0;
   // Makes later selections prefer another server.
   virtual void AvoidServer(const ServerHandle& server) = 0;
 };
@@ -25,8 +26,7 @@ class GatewayOrder final : public ServerSelector {
  public:
   GatewayOrder(const std::vector<ServerHandle>& gateways, uint64_t seed);
 
-  [[nodiscard]] size_t gateway_count() const { return gateways_.size(); }
-  ServerHandle SelectServer(FileLocation /*location*/) override { return gateways_.front(); }
+  std::vector<ServerHandle> ListServers(FileLocation /*location*/) override { return gateways_; }
   void AvoidServer(const ServerHandle& server) override;
 
  private:

@@ -1,6 +1,7 @@
 #include "tools/load/http/static_service.h"
 
 #include "tools/load/http/hls_playback.h"
+#include "tools/load/http/loader.h"
 #include "tools/load/http/static_files.h"
 
 namespace stripecast {
@@ -15,13 +16,13 @@ class CopySelector final : public ServerSelector {
   CopySelector(EventLoop& loop, const SegmentStore& store, const GeneratedTitle& title)
       : loop_(loop), store_(store), title_(title) {}
 
-  ServerHandle SelectServer(FileLocation location) override {
-    const std::vector<ServerHandle> servers = store_.ListServers(title_, location);
-    const TimePoint now = loop_.Now();
-    const auto get_rank = [&](const ServerHandle& server) {
-      return std::tuple(std::max(avoidance_end_times_[server.get()], now), server.use_count(), loop_.GenerateRandom());
-    };
-    return *std::ranges::min_element(servers, {}, get_rank);
+  std::vector<ServerHandle> ListServers(FileLocation location) override {
+    std::vector<ServerHandle> servers = store_.ListServers(title_, location);
+    std::ranges::rotate(servers, servers.begin() + static_cast<ptrdiff_t>(loop_.GenerateRandom() % servers.size()));
+    std::ranges::stable_sort(servers, {}, [this, now = loop_.Now()](const ServerHandle& server) {
+      return std::pair(std::max(avoidance_end_times_[server.get()], now), server.use_count());
+    });
+    return servers;
   }
 
   void AvoidServer(const ServerHandle& server) override {
@@ -41,12 +42,14 @@ class StaticPlayer final : public Player {
       : context_(context),
         selector_(context.runtime.loop, store, context.session.title),
         pool_(context.runtime),
-        policy_(CreateFetchPolicy(context.session.kind, context.runtime.loop, selector_, loader_idle_timeout)) {}
+        fetcher_(context.session.kind == PlayerKind::kHttpDefault
+                     ? CreateDefaultFetcher({pool_, selector_, context.log})
+                     : CreateLoader({pool_, selector_, context.log}, std::nullopt, loader_idle_timeout)) {}
 
   void RequestStream() override {
     const SessionPlan& session = context_.session;
     context_.observer.OnAdmitted(StreamId{}, /*group=*/std::nullopt, session.unit);
-    playback_.emplace(context_, FetchContext{pool_, *policy_, context_.log}, session.unit);
+    playback_.emplace(context_, *fetcher_, session.unit);
     playback_->DownloadMasterPlaylist(GetMasterPlaylistPath(session.title));
   }
 
@@ -62,7 +65,7 @@ class StaticPlayer final : public Player {
   PlayerContext context_;
   CopySelector selector_;
   ConnectionPool pool_;
-  std::unique_ptr<FetchPolicy> policy_;
+  std::unique_ptr<Fetcher> fetcher_;
   std::optional<HlsPlayback> playback_;
 };
 

@@ -2,22 +2,27 @@
 
 namespace stripecast {
 
-void TrackLoader::LoadSegment(UnitIndex unit, Completion<LoadedSegment> done) {
+void TrackLoader::LoadSegment(UnitIndex unit, LeadGetter get_lead, Completion<LoadedSegment> done) {
   unit_ = unit;
+  get_lead_ = std::move(get_lead);
   done_ = std::move(done);
   StartNextDownload();
 }
 
 void TrackLoader::StartNextDownload() {
   if (!playlist_) return DownloadPlaylist();
-  const Result<std::string> target =
-      ResolveTarget(listing_.playlist_target, has_init_segment_ ? playlist_->segment_uris[unit_] : playlist_->init_uri);
-  if (target) return DownloadMedia(*target, has_init_segment_ ? unit_ : 0);
-  PostResult(context_.pool.loop(), Completion<LoadedSegment>(lifetime_.Bind(std::move(done_))), ForwardError(target));
+  Result<FileRequest> request = CreateMediaRequest();
+  if (!request)
+    return PostResult(loop_, Completion<LoadedSegment>(lifetime_.Bind(std::move(done_))), ForwardError(request));
+  DownloadSink sink = {.append_bytes = [this](ByteSpan bytes) { reader_.AppendBytes(bytes); },
+                       .discard_bytes = [this] { std::ignore = reader_.TakeDigests(); }};
+  sink.discard_bytes();  // Those of a cancelled download.
+  download_ =
+      fetcher_.FetchFile(std::move(*request), std::move(sink), std::bind_front(&TrackLoader::HandleMedia, this));
 }
 
 void TrackLoader::DownloadPlaylist() {
-  download_ = DownloadText(context_, listing_.playlist_target, {listing_.track}, [this](Result<std::string> text) {
+  download_ = DownloadText(fetcher_, listing_.playlist_target, {listing_.track}, [this](Result<std::string> text) {
     if (!text) return Finish(ForwardError(text));
     Result<MediaPlaylist> playlist = ParseMediaPlaylist(*text, title_.unit_count);
     if (!playlist) return Finish(ForwardError(playlist));
@@ -26,12 +31,19 @@ void TrackLoader::DownloadPlaylist() {
   });
 }
 
-void TrackLoader::DownloadMedia(const std::string& target, UnitIndex unit) {
-  DownloadSink sink = {.append_bytes = [this](ByteSpan bytes) { reader_.AppendBytes(bytes); },
-                       .discard_bytes = [this] { std::ignore = reader_.TakeDigests(); }};
-  sink.discard_bytes();  // Those of a cancelled download.
-  download_ = std::make_unique<Download>(context_, target, FileLocation{listing_.track, unit}, std::move(sink),
-                                         std::bind_front(&TrackLoader::HandleMedia, this));
+Result<FileRequest> TrackLoader::CreateMediaRequest() const {
+  using enum FileRequest::Kind;
+  const std::vector<std::string>& uris = playlist_->segment_uris;
+  const auto target = ResolveTarget(listing_.playlist_target, has_init_segment_ ? uris[unit_] : playlist_->init_uri);
+  if (!target) return ForwardError(target);
+  if (!has_init_segment_) return FileRequest{kInitSegment, *target, {listing_.track}};
+  FileRequest request = {title_.layout.IsVideo(listing_.track) ? kVideoSegment : kAudioSegment,
+                         *target,
+                         {listing_.track, unit_},
+                         get_lead_()};
+  if (!request.lead && unit_ + 1 < uris.size())
+    request.next_target = ResolveTarget(listing_.playlist_target, uris[unit_ + 1]).value_or("");
+  return request;
 }
 
 void TrackLoader::HandleMedia(const Result<DownloadSummary>& transfer) {
@@ -46,15 +58,14 @@ void TrackLoader::HandleMedia(const Result<DownloadSummary>& transfer) {
   Finish(LoadedSegment{listing_.track, digests->at(listing_.track), *transfer});
 }
 
-std::unique_ptr<Download> DownloadText(FetchContext context, std::string target, FileLocation location,
+std::unique_ptr<Download> DownloadText(Fetcher& fetcher, std::string target, FileLocation location,
                                        Completion<std::string> done) {
   auto text = std::make_shared<std::string>();
-  DownloadSink sink = {.append_bytes = [text](ByteSpan bytes) { *text += AsText(bytes); },
-                       .discard_bytes = [text] { text->clear(); }};
   auto pass_text = [text, done = std::move(done)](const Result<DownloadSummary>& transfer) mutable {
     transfer ? done(std::move(*text)) : done(ForwardError(transfer));
   };
-  return std::make_unique<Download>(context, std::move(target), location, std::move(sink), std::move(pass_text));
+  return fetcher.FetchFile({.target = std::move(target), .location = location}, CreateTextSink(text),
+                           std::move(pass_text));
 }
 
 }  // namespace stripecast
