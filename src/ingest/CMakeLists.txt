@@ -1,2 +1,2 @@
-stripecast_add_library(ingest DIRECTORIES . export upload DEPENDS stripecast_client_api)
-stripecast_add_library(ingest_planner DIRECTORIES backup planner DEPENDS stripecast_ingest stripecast_media)
+stripecast_add_library(ingest DIRECTORIES . export tracks upload DEPENDS stripecast_client_api stripecast_media)
+stripecast_add_library(ingest_planner DIRECTORIES backup planner DEPENDS stripecast_ingest)

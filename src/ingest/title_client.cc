@@ -20,6 +20,23 @@ class TitleClientImpl final : public TitleClient {
     operations_.AddTask(CompleteOperation(RunExport(context_, std::move(request)), std::move(done)));
   }
 
+  void FetchManifests(std::string name, Completion<TitleManifests> done) override {
+    operations_.AddTask(CompleteOperation(RunManifestFetch(context_, std::move(name)), std::move(done)));
+  }
+
+  void AddTracks(AddTracksRequest request, Completion<TrackChange> done) override {
+    operations_.AddTask(CompleteOperation(RunTrackAddition(context_, std::move(request)), std::move(done)));
+  }
+
+  void RemoveTracks(std::string name, std::vector<uint64_t> track_ids, Completion<TrackChange> done) override {
+    operations_.AddTask(
+        CompleteOperation(RunTrackRemoval(context_, std::move(name), std::move(track_ids)), std::move(done)));
+  }
+
+  void ConvertTitle(ConvertRequest request, Completion<TrackChange> done) override {
+    operations_.AddTask(CompleteOperation(RunConversion(context_, std::move(request)), std::move(done)));
+  }
+
   void VerifyTitle(std::string name, Completion<VerifyResult> done) override {
     operations_.AddTask(CompleteOperation(RunVerification(context_, std::move(name)), std::move(done)));
   }

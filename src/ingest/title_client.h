@@ -14,14 +14,27 @@
 namespace stripecast {
 
 class HeadendClient;
+class TrackSplitter;
+struct AddedTracks;
+struct BaseTimes;
 
 // Runs on the loop. `total_bytes` is an estimate during an ingest, and `done_bytes` restarts at 0 with each attempt.
 using ProgressObserver = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
 // Opens a rendition at its first unit. It runs on a worker thread, once for each pass over the source.
 using UnitSourceFactory = std::function<Result<std::unique_ptr<UnitSource>>()>;
-// Receives verified units in order, on one worker thread at a time. It may block.
+// Likewise for a rendition that is stored as tracks.
+using TrackSplitterFactory = std::function<Result<std::shared_ptr<TrackSplitter>>()>;
+// Receives verified bytes in order, on one worker thread at a time. It may block.
 using UnitSink = std::function<Result<>(ByteSpan unit)>;
 
+// A version with tracks, as a backup has it.
+struct StoredTracks {
+  proto::TitleInfo title;
+  std::vector<UnitSourceFactory> tracks;  // Those of the current revision.
+};
+
+// It has `stored_tracks`, or its renditions as `renditions`, `splitters` or both. With both, a new version gets tracks
+// unless `stays_interleaved`, and a repair follows the damaged version.
 struct IngestRequest {
   std::string name;
   std::vector<UnitSourceFactory> renditions;
@@ -30,6 +43,9 @@ struct IngestRequest {
   // Returns whether the second manifest has every subtitle track of the first. A repair whose units differ from the
   // damaged version's replaces it only if so. Without this function, such a repair fails.
   std::function<bool(const Manifest& saved, const Manifest& uploaded)> keeps_subtitles;
+  std::vector<TrackSplitterFactory> splitters;
+  std::function<bool()> stays_interleaved;  // Optional. It runs on a worker.
+  std::optional<StoredTracks> stored_tracks;
 };
 
 struct IngestResult {
@@ -39,15 +55,53 @@ struct IngestResult {
   bool has_saved_manifest = false;  // The title has kept an earlier manifest, whose subtitles may be others.
 };
 
+enum class ExportScope : uint8_t {
+  kRendition,    // The file that the rendition's `sha256` covers.
+  kAllTracks,    // That file with all other audio and video tracks. An interleaved rendition gets no more.
+  kStoredParts,  // The stored units of each current track or interleaved rendition, one part after the other.
+};
+
 struct ExportRequest {
   std::string name;
   uint32_t rendition = 0;
-  bool includes_all_renditions = false;  // In order, and all of one version; `rendition` must be 0.
-  UnitSink sink;                         // Without it, only manifests are read.
-  ProgressObserver on_progress;          // Optional.
-  // Optional. Runs on the loop, once for each rendition, and returns bytes that the sink receives before its units.
-  std::function<std::string(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest)> on_manifest;
+  ExportScope scope = ExportScope::kRendition;
+  UnitSink sink;                 // Of an interleaved title, each call has one unit.
+  ProgressObserver on_progress;  // Optional.
+  // Optional. Runs on the loop for the first part, or each of kStoredParts. The sink receives its result before the
+  // units.
+  std::function<std::string(const proto::TitleInfo& title, uint32_t part, const Manifest& manifest)> on_manifest;
   bool is_orphaned = false;  // The title is one of ListOrphanedTitles, which needs the admin role.
+};
+
+struct TitleManifests {
+  proto::TitleInfo title;
+  std::vector<Manifest> parts;  // In the order of ListCurrentParts.
+};
+
+// A file that is added to a stored title.
+struct AddedFile {
+  std::string name;  // For messages.
+  // Runs on a worker, once for each attempt. See ingest/tracks/added_tracks.h.
+  std::function<Result<AddedTracks>(const BaseTimes& base)> open_tracks;
+};
+
+struct AddTracksRequest {
+  std::string name;
+  std::vector<AddedFile> files;
+  ProgressObserver on_progress;  // Optional.
+};
+
+struct ConvertRequest {
+  std::string name;
+  bool allows_loss = false;      // Convert a file also if it has streams that tracks cannot hold.
+  ProgressObserver on_progress;  // Optional.
+};
+
+// The two titles are equal if there was nothing to do.
+struct TrackChange {
+  proto::TitleInfo previous_title;
+  proto::TitleInfo title;
+  std::vector<std::string> warnings;
 };
 
 struct VerifyResult {
@@ -58,8 +112,8 @@ struct VerifyResult {
   std::vector<std::string> problems;
 };
 
-// Saves, exports and verifies whole titles. Any number of operations may run at once; each buffers about 64 MiB at
-// most. Destruction cancels them.
+// Saves, changes, exports and verifies whole titles. Any number of operations may run at once; each buffers about 64
+// MiB at most. Destruction cancels them.
 class TitleClient {
  public:
   // `headends` must outlive the client. `token` is presented to the nodes and needs the ingest role.
@@ -71,6 +125,13 @@ class TitleClient {
   virtual void IngestTitle(IngestRequest request, Completion<IngestResult> done) = 0;
   // Works with one node of the group dead, silent or corrupt. After a failure the sink has an exact prefix.
   virtual void ExportTitle(ExportRequest request, Completion<proto::TitleInfo> done) = 0;
+  virtual void FetchManifests(std::string name, Completion<TitleManifests> done) = 0;
+  // Each of these is one atomic change of the current version, which must have tracks. A track that it already has is
+  // not added again, and one that it no longer has is not removed again.
+  virtual void AddTracks(AddTracksRequest request, Completion<TrackChange> done) = 0;
+  virtual void RemoveTracks(std::string name, std::vector<uint64_t> track_ids, Completion<TrackChange> done) = 0;
+  // Replaces an interleaved version by its tracks. It keeps the positions of accounts.
+  virtual void ConvertTitle(ConvertRequest request, Completion<TrackChange> done) = 0;
   // Has every node read, check and repair its data and parity of every replica of the title. Then reads each replica
   // and compares it with the title's content hash. It starts again if a replica is withdrawn meanwhile.
   virtual void VerifyTitle(std::string name, Completion<VerifyResult> done) = 0;

@@ -18,14 +18,14 @@ struct TitleContext {
 // The implementations of TitleClient's methods.
 Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request);
 Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request);
+Task<TitleManifests> RunManifestFetch(const TitleContext& context, std::string name);
+Task<TrackChange> RunTrackAddition(const TitleContext& context, AddTracksRequest request);
+Task<TrackChange> RunTrackRemoval(const TitleContext& context, std::string name, std::vector<uint64_t> track_ids);
+Task<TrackChange> RunConversion(const TitleContext& context, ConvertRequest request);
 Task<VerifyResult> RunVerification(const TitleContext& context, std::string name);
 Task<std::vector<proto::TitleInfo>> RunOrphanedListing(const TitleContext& context);
 
 // Like CatalogApi::LocateTitle, for a title on orphaned nodes. The group of each replica there has a `file_retention`.
 Task<proto::TitleLocation> LocateOrphanedTitle(const TitleContext& context, std::string name);
-
-// Passes the units of one replica of `title` to `sink`, in one attempt and without falling back on another replica.
-Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title, const proto::ReplicaLocation& location,
-                     UnitSink sink);
 
 }  // namespace stripecast

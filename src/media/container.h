@@ -11,12 +11,14 @@ namespace stripecast {
 class Container {
  public:
   struct Summary {
-    SourceSummary source;  // Without the media description.
+    SourceSummary source;  // Without the source's hash and the media description.
     std::vector<CueList> subtitles;
   };
 
   virtual ~Container() = default;
 
+  // Returns false if the units are the bytes of the source.
+  [[nodiscard]] virtual bool is_remuxer() const { return false; }
   // Call it once, first. It may read the whole source.
   virtual Result<> PrepareReading() { return {}; }
   // Returns the header and the tracks, without times.

@@ -15,6 +15,12 @@ std::string DescribeTrack(const proto::MediaTrack& track) {
 
 }  // namespace
 
+uint64_t ExtendSampleChecksum(uint64_t checksum, const TrackFragment& fragment) {
+  constexpr uint64_t kFnvPrime = 0x100000001b3;
+  for (const ByteSpan sample : fragment.SplitSamples()) checksum = (checksum ^ ComputeChecksum(sample)) * kFnvPrime + 1;
+  return checksum;
+}
+
 Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::MediaDescription description) {
   auto builder = std::make_unique<DescriptionBuilder>();
   builder->description_ = std::move(description);
@@ -82,11 +88,8 @@ void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::Media
   const int unit = track.decode_times_size() - 1;
   const int64_t decode_time = fragment.decode_time.value_or(track.end_decode_time());
   starts_.try_emplace(track.track_id(), TrackStart{decode_time, decode_time + fragment.samples[0].composition_offset});
-  if (&track == &description_.tracks(kVideoTrack)) AddVideoFrames(fragment, decode_time);
-  for (const ByteSpan sample : track.sample_rate() > 0 ? fragment.SplitSamples() : std::vector<ByteSpan>()) {
-    constexpr uint64_t kFnvPrime = 0x100000001b3;
-    track.set_sample_checksum((track.sample_checksum() ^ ComputeChecksum(sample)) * kFnvPrime + 1);
-  }
+  if (track.sample_rate() == 0) AddVideoFrames(fragment, decode_time);
+  if (track.sample_rate() > 0) track.set_sample_checksum(ExtendSampleChecksum(track.sample_checksum(), fragment));
   const bool is_first_in_unit = track.sample_counts(unit) == 0;
   if (is_first_in_unit) track.set_decode_times(unit, decode_time);
   track.set_sample_counts(unit, track.sample_counts(unit) + fragment.samples.size());
@@ -155,7 +158,7 @@ void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) c
   const int64_t decode_shift = SetStartTimes(origin, track);
   for (int64_t& decode_time : *track.mutable_decode_times()) decode_time += decode_shift;
   track.set_end_decode_time(track.end_decode_time() + decode_shift);
-  if (&track != &description_.tracks(kVideoTrack)) return;
+  if (track.sample_rate() > 0) return;
   if (const int64_t delay = video_frames_.max_composition_time - end_time; delay >= 0)
     track.set_end_delay(delay + ConvertDurationToTicks(kDelayedFrameDuration, movie_track.timescale));
   FillSegmentTimes(video_frames_, decode_shift - track.edit_media_time(), movie_track.timescale, track);

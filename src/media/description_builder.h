@@ -15,6 +15,9 @@ struct TrackTiming {
   std::optional<proto::SampleTable> table;  // Without its unit.
 };
 
+// Returns the MediaTrack.sample_checksum of the samples that `checksum` covers and those of `fragment`.
+uint64_t ExtendSampleChecksum(uint64_t checksum, const TrackFragment& fragment);
+
 // Completes a MediaDescription with the times and sizes of each track in each unit.
 class DescriptionBuilder {
  public:

@@ -21,14 +21,20 @@ Result<std::unique_ptr<UnitSource>> OpenMediaInput(std::shared_ptr<TitleTimeline
 // A source that also tells what it has found in each unit.
 class FragmentSource : public UnitSource {
  public:
+  // Returns the number of video and audio tracks, as far as it is known before the first unit.
+  [[nodiscard]] virtual size_t EstimateTrackCount() const = 0;
   // Returns the samples of the last unit. They are valid while its data is, until the next unit.
   [[nodiscard]] virtual const std::vector<TrackFragment>& GetFragments() const = 0;
   // Call it after each unit, or never. See DescriptionBuilder.
   virtual void ExtendPrediction(proto::MediaDescription& prediction) const = 0;
 };
 
-// Like OpenMediaInput, but it also accepts encrypted tracks that are in separate files or have long fragments.
+// Like OpenMediaInput, for a source that is split into tracks. It also accepts encrypted tracks that are in separate
+// files or have long fragments, and audio without video if `timeline` has a base.
 Result<std::unique_ptr<FragmentSource>> OpenFragmentSource(std::shared_ptr<TitleTimeline> timeline, size_t rendition);
+
+// Returns whether OpenMediaInput would split the file at `path` without changing a byte. It reads only headers.
+bool CanStoreUnchanged(const std::filesystem::path& path);
 
 // Returns the hash of what the manifest of `input` adds to its segments, or an empty string for a file.
 std::string HashManifest(const MediaInput& input);

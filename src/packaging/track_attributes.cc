@@ -75,8 +75,13 @@ double GetMeanFrameRate(const RenditionMedia& media) {
 }
 
 ProtectionSystem DescribeProtectionSystem(const Box& box) {
-  return {FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)), std::string(AsText(box.bytes)),
-          absl::Base64Escape(std::string(AsText(box.bytes)))};
+  ByteReader reader(box.payload);
+  const bool has_key_ids = reader.ReadInteger(1) > 0;
+  const std::string bytes(AsText(box.bytes));
+  ProtectionSystem system{FormatUuid(reader.SkipBytes(3).ReadBytes(16)), bytes, absl::Base64Escape(bytes)};
+  if (has_key_ids) reader.SkipBytes(size_t{16} * reader.ReadUint32());
+  system.data = AsText(reader.ReadBytes(reader.ReadUint32()));
+  return system;
 }
 
 std::string FormatCueTime(int64_t time_us) {
@@ -184,10 +189,16 @@ double GetPeakFrameRate(const RenditionMedia& media) {
   return peak_rate;
 }
 
-std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media) {
+std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media, TrackIndex track) {
   std::vector<ProtectionSystem> systems;
+  for (const proto::KeySystem& system : media.GetTrack(track).key_systems())
+    std::ranges::transform(ParseBoxes(AsBytes(system.pssh())), std::back_inserter(systems), DescribeProtectionSystem);
+  const size_t manifest_count = systems.size();
   for (const Box& box : ParseBoxes(FindBox(AsBytes(media.description().movie_header()), {"moov"}))) {
-    if (box.type == "pssh") systems.push_back(DescribeProtectionSystem(box));
+    if (box.type != "pssh") continue;
+    ProtectionSystem system = DescribeProtectionSystem(box);
+    if (std::ranges::count(std::span(systems).first(manifest_count), system.uuid, &ProtectionSystem::uuid) == 0)
+      systems.push_back(std::move(system));
   }
   return systems;
 }

@@ -47,9 +47,11 @@ struct ProtectionSystem {
   std::string uuid;
   std::string box;
   std::string base64_box;
+  std::string data;  // The system's own, which follows the key ids.
 };
 
-std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media);
+// Returns the boxes that the manifest of the track's package had, then those of the header for other systems.
+std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media, TrackIndex track);
 // Returns the box of the W3C's common system, which only names the key.
 ProtectionSystem MakeCommonProtectionSystem(ByteSpan key_id);
 std::string FormatUuid(ByteSpan bytes);

@@ -157,8 +157,10 @@ struct RestoreCommand {
 }  // namespace
 
 void AddCatalogCommands(CLI::App& app, CommandContext& context) {
-  AddPreparationCommands(
-      AddCommand<TitlesCommand>(app, context, "titles", "List the titles, or prepare one for a premiere"), context);
+  CLI::App& titles =
+      AddCommand<TitlesCommand>(app, context, "titles", "List the titles, convert them, or prepare one for a premiere");
+  AddPreparationCommands(titles, context);
+  AddTrackCommands(app, titles, context);
   AddCommand<DeleteCommand>(app, context, "delete", "Delete a title; its admitted viewers can finish");
   AddCommand<VerifyCommand>(app, context, "verify", "Read all data and parity of titles, and repair what is damaged");
   CLI::App& group = AddCommandGroup(app, "catalog", "Summarize or restore the catalog");

@@ -59,6 +59,18 @@ inline CLI::Option* AddTitleArgument(CLI::App& app, std::string& name, const cha
   });
 }
 
+// Adds the positional arguments FILE..., of which one is required.
+inline void AddPathArguments(CLI::App& app, std::vector<std::string>& paths, const char* description) {
+  constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
+  // With its default settings for a vector, CLI11 would read the path "[a,b]" as a list.
+  app.add_option("FILE", paths, description)
+      ->required()
+      ->expected(kMaxPathCount)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->option_text("...");
+}
+
 void AddClusterCommands(CLI::App& app, CommandContext& context);
 void AddStatusCommands(CLI::App& app, CommandContext& context);
 void AddIngestCommand(CLI::App& app, CommandContext& context);
@@ -67,6 +79,7 @@ void AddExportCommand(CLI::App& app, CommandContext& context);
 void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddPreparationCommands(CLI::App& titles, CommandContext& context);
+void AddTrackCommands(CLI::App& app, CLI::App& titles, CommandContext& context);
 void AddStreamCommands(CLI::App& app, CommandContext& context);
 void AddAccountCommands(CLI::App& app, CommandContext& context);
 void AddGroupCommands(CLI::App& app, CommandContext& context);

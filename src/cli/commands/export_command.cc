@@ -7,24 +7,32 @@
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "ingest/backup/title_backup.h"
-#include "ingest/title_client.h"
-#include "media/media_description.pb.h"
+#include "ingest/upload/track_info.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
 
-// Returns what the units of one rendition lack of the title.
-std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, uint32_t rendition,
+// Returns what the export that `request` selects lacks of the title. `manifest` is that of its first part.
+std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, const ExportRequest& request,
                                              const Manifest& manifest) {
-  proto::MediaDescription description;
-  description.ParseFromString(manifest.media_description);
-  const bool is_unchanged = title.renditions(static_cast<int>(rendition)).source_sha256() == manifest.sha256;
-  const auto subtitle_count = std::ranges::count_if(description.subtitles(), [&](const proto::SubtitleTrack& track) {
-    return !is_unchanged || !track.source_sha256().empty();
-  });
+  const proto::RenditionInfo& rendition = title.renditions(static_cast<int>(request.rendition));
+  const bool is_unchanged = rendition.source_sha256() == manifest.sha256;
+  const auto count_tracks = [&](proto::TrackInfo::Kind kind) {
+    return std::ssize(ListTracks(title, GetCurrentRevision(title), kind));
+  };
+  const auto subtitle_count =
+      count_tracks(proto::TrackInfo::SUBTITLES) +
+      std::ranges::count_if(ParseMediaDescription(manifest).subtitles(), [&](const proto::SubtitleTrack& track) {
+        return !is_unchanged || !track.source_sha256().empty();
+      });
+  const bool has_all_tracks = HasTracks(title) && request.scope == ExportScope::kAllTracks;
   std::vector<std::string> omissions;
-  if (title.renditions_size() > 1)
+  if (title.renditions_size() > 1 && !has_all_tracks)
     omissions.push_back(fmt::format("{} of {} renditions", title.renditions_size() - 1, title.renditions_size()));
+  const auto audio_count = count_tracks(proto::TrackInfo::AUDIO) - (rendition.export_tracks_size() - 1);
+  if (HasTracks(title) && !has_all_tracks && audio_count > 0)
+    omissions.push_back(fmt::format("{} audio track{} (see --all-tracks)", audio_count, audio_count == 1 ? "" : "s"));
   if (subtitle_count > 0)
     omissions.push_back(fmt::format("{} subtitle track{}", subtitle_count, subtitle_count == 1 ? "" : "s"));
   return omissions;
@@ -39,9 +47,13 @@ class ExportCommand {
         ->type_name("FILE")
         ->check(OutputStream::ValidatePath);
     CLI::Option* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
-    app.add_flag("--backup", request_.includes_all_renditions,
-                 "Write all renditions and subtitles, and the cluster's revocations, as a file that `ingest` restores")
-        ->excludes(rendition);
+    CLI::Option* all_tracks = app.add_flag_callback(
+        "--all-tracks", [this] { request_.scope = ExportScope::kAllTracks; },
+        "Also write the title's other audio and video tracks, such as those that were added later");
+    app.add_flag_callback(
+           "--backup", [this] { request_.scope = ExportScope::kStoredParts; },
+           "Write all tracks and renditions, and the cluster's revocations, as a file that `ingest` restores")
+        ->excludes(rendition, all_tracks);
     app.add_flag("--orphaned", request_.is_orphaned, "Read the title from the nodes of an abandoned group");
   }
 
@@ -60,21 +72,24 @@ class ExportCommand {
 
  private:
   proto::TitleInfo ExportTitle(ClientSession& session, std::function<void(ByteSpan)> write_unit) {
+    const bool is_backup = request_.scope == ExportScope::kStoredParts;
     // A title must be salvageable from a cluster that cannot read its revocations, or has no group left.
     const Result<proto::RevocationList> revocations =
-        request_.includes_all_renditions && !request_.is_orphaned ? FetchRevocations(session) : proto::RevocationList();
+        is_backup && !request_.is_orphaned ? FetchRevocations(session) : proto::RevocationList();
     ProgressBar progress_bar("Exporting");
     request_.on_progress = std::bind_front(&ProgressBar::Update, &progress_bar);
     request_.sink = [write_unit = std::move(write_unit)](ByteSpan unit) {
       return CatchError([&] { write_unit(unit); });
     };
     std::vector<std::string> omissions;
-    request_.on_manifest = [&](const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest) {
-      if (request_.includes_all_renditions) {
-        return (rendition == 0 ? WriteBackupHeader(title, revocations.value_or(proto::RevocationList())) : "") +
-               WriteRenditionHeader(manifest);
+    request_.on_manifest = [&](const proto::TitleInfo& title, uint32_t part, const Manifest& manifest) {
+      if (is_backup) {
+        return (part == ListCurrentParts(title).front()
+                    ? WriteBackupHeader(title, revocations.value_or(proto::RevocationList()))
+                    : "") +
+               WritePartHeader(manifest);
       }
-      omissions = ListExportOmissions(title, rendition, manifest);
+      omissions = ListExportOmissions(title, request_, manifest);
       return std::string();
     };
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
@@ -88,8 +103,9 @@ class ExportCommand {
     }
     if (!omissions.empty()) {
       PrintDiagnostic(
-          fmt::format("stripecast: warning: the export is one rendition's video and audio, and leaves out {}; --backup "
+          fmt::format("stripecast: warning: the export is {} video and audio, and leaves out {}; --backup "
                       "writes the whole title",
+                      HasTracks(title) && request_.scope == ExportScope::kAllTracks ? "the title's" : "one rendition's",
                       fmt::join(omissions, " and ")));
     }
     return title;

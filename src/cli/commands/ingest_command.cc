@@ -6,16 +6,16 @@
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/former_sources.h"
 #include "ingest/planner/ingest_plan.h"
+#include "ingest/planner/rendition_descriptions.h"
 #include "ingest/planner/title_replacement.h"
-#include "ingest/title_client.h"
+#include "ingest/upload/track_info.h"
 #include "media/description_comparison.h"
 #include "media/media_file.h"
 #include "media/subtitles/subtitle_file.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
-
-constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
 
 std::vector<std::string> FindUnsavedSubtitles(const MediaInput& source, const proto::MediaDescription& saved) {
   std::vector<std::string> warnings;
@@ -28,11 +28,10 @@ std::vector<std::string> FindUnsavedSubtitles(const MediaInput& source, const pr
   return warnings;
 }
 
-// Returns whether the media description `description` has every subtitle track of `other_description`.
-bool HasSubtitlesOf(const std::string& description, const std::string& other_description) {
-  proto::MediaDescription media;
+// Returns whether `media` has every subtitle track of the serialized `other_description`.
+bool HasSubtitlesOf(const proto::MediaDescription& media, const std::string& other_description) {
   proto::MediaDescription other_media;
-  if (!media.ParseFromString(description) || !other_media.ParseFromString(other_description)) return false;
+  if (!other_media.ParseFromString(other_description)) return false;
   // Another version of ingest may convert one source to other cues. Embedded tracks have an empty hash.
   constexpr auto kGetSource = &proto::SubtitleTrack::source_sha256;
   return std::ranges::all_of(other_media.subtitles(), [&](const proto::SubtitleTrack& track) {
@@ -41,13 +40,24 @@ bool HasSubtitlesOf(const std::string& description, const std::string& other_des
   });
 }
 
-// Fails if the title with `manifest` lacks subtitles of the backup at `path`.
-Result<> CheckBackupIsSaved(const std::filesystem::path& path, const Manifest& manifest) {
-  const auto backup = OpenBackupRendition(path, /*rendition=*/0);
+// Fails if the title, whose first rendition is `saved`, lacks subtitles of the interleaved backup at `path`.
+Result<> CheckBackupIsSaved(const std::filesystem::path& path, const proto::MediaDescription& saved) {
+  const auto backup = OpenBackupPart(path, /*position=*/0);
   if (!backup) return ForwardError(backup);
-  if (HasSubtitlesOf(manifest.media_description, (*backup)->GetSummary().media_description)) return {};
+  if (HasSubtitlesOf(saved, (*backup)->GetSummary().media_description)) return {};
   return MakeError(ErrorCode::kAlreadyExists,
                    "the title exists with the backup's video but without its subtitles; restore them with --replace");
+}
+
+Result<> CheckTracksAreSaved(const proto::TitleInfo& backup, const proto::TitleInfo& saved) {
+  const auto missing_count = std::ranges::count_if(ListCurrentParts(backup), [&](uint32_t track) {
+    return !FindTrackIndex(saved, GetCurrentRevision(saved),
+                           GetTrackId(GetStorageInfo(backup, track).manifest_sha256()));
+  });
+  if (missing_count == 0) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "the title exists with the backup's video but without {} of its tracks; restore them with --replace",
+                   missing_count);
 }
 
 // A rendition that 0.2.0 saved from a package, without a hash of its manifest.
@@ -71,19 +81,18 @@ std::optional<std::string> CompareUnhashedRenditions(std::span<const UnhashedRen
   return std::nullopt;
 }
 
-// Compares what the source hashes of `title` do not cover with the saved `manifest` of one of its renditions.
-Result<> CompareWithSaved(const PlannedTitle& title, uint32_t rendition, const Manifest& manifest,
-                          std::vector<std::string>& warnings, std::vector<UnhashedRendition>& unhashed) {
-  if (rendition == 0 && title.first_backup) return CheckBackupIsSaved(*title.first_backup, manifest);
+// Compares what the source hashes of `title` do not cover with one rendition of `saved_title`, which is `saved`.
+Result<> CompareRendition(const PlannedTitle& title, const TitleManifests& saved_title, size_t rendition,
+                          const proto::MediaDescription& saved, std::vector<std::string>& warnings,
+                          std::vector<UnhashedRendition>& unhashed) {
+  if (rendition == 0 && title.first_backup) return CheckBackupIsSaved(*title.first_backup, saved);
   if (rendition >= title.inputs.size() || !title.inputs[rendition]) return {};
   const Result<MediaInput> input = title.inputs[rendition]();
   if (!input) return ForwardError(input);
-  proto::MediaDescription saved;
-  saved.ParseFromString(manifest.media_description);
   if (rendition == 0) std::ranges::move(FindUnsavedSubtitles(*input, saved), std::back_inserter(warnings));
   const std::string digest = HashManifest(*input);
-  if (saved.manifest_sha256().empty() && !digest.empty())
-    unhashed.push_back({title.renditions[rendition], manifest.media_description});
+  if (saved.manifest_sha256().empty() && !digest.empty() && !HasTracks(saved_title.title))
+    unhashed.push_back({title.renditions[rendition], saved_title.parts[rendition].media_description});
   if (saved.manifest_sha256().empty() || digest.empty() || saved.manifest_sha256() == digest) return {};
   return MakeError(
       ErrorCode::kAlreadyExists,
@@ -91,27 +100,36 @@ Result<> CompareWithSaved(const PlannedTitle& title, uint32_t rendition, const M
       "this one with --replace");
 }
 
+// A title's source hashes cover only its video and audio. This compares the rest of `title` with `saved`. It blocks.
+Result<> CompareWithSaved(const PlannedTitle& title, const TitleManifests& saved, std::vector<std::string>& warnings) {
+  if (title.stored_tracks) return CheckTracksAreSaved(title.stored_tracks->title, saved.title);
+  std::vector<UnhashedRendition> unhashed;
+  for (size_t index = 0; const proto::MediaDescription& description : DescribeRenditions(saved)) {
+    if (auto compared = CompareRendition(title, saved, index++, description, warnings, unhashed); !compared)
+      return compared;
+  }
+  if (const auto warning = CompareUnhashedRenditions(unhashed)) warnings.push_back(*warning);
+  return {};
+}
+
 // A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
 // repeating the command resumes it.
 class IngestCommand {
  public:
   void AddOptions(CLI::App& app) {
-    // With its default settings for a vector, CLI11 would read the path "[a,b]" as a list.
-    app.add_option("FILE", paths_, "Videos, HLS or DASH manifests, backups, or directories of them")
-        ->required()
-        ->expected(kMaxPathCount)
-        ->allow_extra_args(false)
-        ->take_all()
-        ->option_text("...");
+    AddPathArguments(app, paths_, "Videos, HLS or DASH manifests, backups, or directories of them");
     title_option_ = app.add_option("--title", "The title's name [the file's stem]; several files become its renditions")
                         ->type_name("NAME");
     app.add_flag("--replace", is_replacing_,
                  "Publish a new version of an existing title; its viewers keep the old one");
+    app.add_flag("--as-tracks", stores_tracks_,
+                 "Also store a single MPEG-TS or fragmented MP4 file as tracks, not unchanged");
     app.add_option("-j,--jobs", job_count_, "Titles to save at once [4]")->check(MakeRangeValidator(1, 64));
   }
 
   void Run(CommandContext& context) {
-    plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt);
+    plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
+                       stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kInterleaved);
     for (const auto& [path, reason] : plan_.skipped_files) {
       PrintDiagnostic(fmt::format("stripecast: skipping {}: {}", QuoteText(path.string()), reason));
     }
@@ -150,12 +168,13 @@ class IngestCommand {
       if (on_finished_) std::exchange(on_finished_, nullptr)({});
     };
     if (!title.validity) return store_result(ForwardError(title.validity));
-    IngestRequest request{.name = title.name, .renditions = title.renditions, .replace = is_replacing_};
+    IngestRequest request = title.MakeRequest();
+    request.replace = is_replacing_;
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
       UpdateProgress(index, done_bytes < total_bytes ? static_cast<double>(done_bytes) / total_bytes : 1);
     };
     request.keeps_subtitles = [](const Manifest& saved, const Manifest& uploaded) {
-      return HasSubtitlesOf(uploaded.media_description, saved.media_description);
+      return HasSubtitlesOf(ParseMediaDescription(uploaded), saved.media_description);
     };
     IngestAndCompareTracks(
         client, std::move(request), [this, &loop, &client, &title, store_result](Result<IngestResult> result) {
@@ -164,30 +183,18 @@ class IngestCommand {
               (!title.has_unhashed_sources && !title.first_backup)) {
             return store_result(std::move(result));
           }
-          // A title's source hashes cover only its video and audio.
           const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
-          const auto unhashed = std::make_shared<std::vector<UnhashedRendition>>();
-          const auto compare_manifest = [&title, saved, unhashed](const proto::TitleInfo&, uint32_t rendition,
-                                                                  const Manifest& manifest) {
-            const Result<> compared =
-                *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings, *unhashed) : Result<>();
-            if (!compared) *saved = ForwardError(compared);
-            return std::string();
-          };
-          const auto finish_comparison = [&loop, saved, unhashed,
-                                          store_result](const Result<proto::TitleInfo>& fetched) {
-            if (!fetched && *saved)
-              (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
-                                           fetched.error().message);
-            if (!*saved || unhashed->empty()) return store_result(*saved);
-            const auto compare_sources = [saved, unhashed] {
-              if (const auto warning = CompareUnhashedRenditions(std::exchange(*unhashed, {})))
-                (*saved)->warnings.push_back(*warning);
+          client.FetchManifests(title.name, [&loop, &title, saved, store_result](Result<TitleManifests> fetched) {
+            const auto compare = [title, saved, fetched = std::move(fetched)] {
+              std::vector<std::string>& warnings = (*saved)->warnings;
+              if (!fetched)
+                return warnings.push_back("cannot check that the title has its subtitle files: " +
+                                          fetched.error().message);
+              if (const Result<> compared = CompareWithSaved(title, *fetched, warnings); !compared)
+                *saved = ForwardError(compared);
             };
-            loop.RunOnWorker(compare_sources, [saved, store_result] { store_result(*saved); });
-          };
-          client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = compare_manifest},
-                             finish_comparison);
+            loop.RunOnWorker(compare, [saved, store_result] { store_result(*saved); });
+          });
         });
   }
 
@@ -201,6 +208,7 @@ class IngestCommand {
     progress_bar_.Clear();
     PlannedTitle& title = plan_.titles[index];
     title.renditions.clear();
+    title.splitters.clear();
     title.inputs.clear();
     const std::vector<std::string> files(title.files.begin(), title.files.end());
     const auto print_diagnostic = [&](const std::string& message) {
@@ -227,6 +235,7 @@ class IngestCommand {
   std::vector<std::string> paths_;
   CLI::Option* title_option_ = nullptr;
   bool is_replacing_ = false;
+  bool stores_tracks_ = false;
   size_t job_count_ = 4;
   bool is_json_ = false;
 

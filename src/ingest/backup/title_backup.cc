@@ -3,15 +3,19 @@
 #include "ingest/backup/backup_header.pb.h"
 #include "media/demux/input_file.h"
 #include "media/mp4/box.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
 
 constexpr std::string_view kBackupSignature = "stripecast backup ";
-constexpr std::string_view kBackupFirstLine = "stripecast backup 1\n";
+// By whether the title has tracks. They have the same length.
+constexpr std::string_view kFirstLines[] = {"stripecast backup 1\n", "stripecast backup 2\n"};
 constexpr size_t kRecordHeaderSize = 16;
 // Exceeds the largest manifest, and the revocations in the largest HTTP response.
 constexpr uint64_t kMaxRecordSize = uint64_t{256} << 20;
+
+std::string_view GetFirstLine(const proto::TitleInfo& title) { return kFirstLines[HasTracks(title) ? 1 : 0]; }
 
 std::string WriteRecord(const std::string& payload) {
   BoxWriter writer;
@@ -24,30 +28,32 @@ class BackupReader : public UnitSource {
  public:
   static Result<std::unique_ptr<BackupReader>> Open(const std::filesystem::path& path) {
     const Result<InputFile> file = InputFile::Open(path);
-    const Result<Buffer> line = file ? file->ReadRange(0, kBackupFirstLine.size()) : ForwardError(file);
+    const Result<Buffer> line = file ? file->ReadRange(0, kFirstLines[0].size()) : ForwardError(file);
     if (!line) return ForwardError(line);
-    if (AsText(line->span()) != kBackupFirstLine) {
+    if (std::ranges::count(kFirstLines, AsText(line->span())) == 0) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the file is not a backup of format version 1; a later version needs an upgrade");
+                       "the file is not a backup of format version 1 or 2; a later version needs an upgrade");
     }
     auto reader = std::make_unique<BackupReader>();
     reader->file_ = *file;
     const Result<Buffer> record = reader->ReadRecord();
     if (!record) return ForwardError(record);
     const std::string fields(AsText(record->span()));
-    if (!reader->title_.ParseFromString(fields) || !reader->extension_.ParseFromString(fields)) {
+    if (!reader->title_.ParseFromString(fields) || !reader->extension_.ParseFromString(fields) ||
+        AsText(line->span()) != GetFirstLine(reader->title_)) {
       return reader->MakeCorruptionError();
     }
     reader->title_.DiscardUnknownFields();
+    reader->parts_ = ListCurrentParts(reader->title_);
     return reader;
   }
 
   [[nodiscard]] const proto::TitleInfo& title() const { return title_; }
   proto::RevocationList TakeRevocations() { return std::move(*extension_.mutable_revocations()); }
 
-  // Fails if anything follows the last rendition. Call it once, instead of SeekToRendition.
+  // Fails if anything follows the last part. Call it once, instead of SeekToPart.
   Result<> CheckFileEnd() {
-    if (auto skipped = SkipRenditions(title_.renditions_size()); !skipped) return skipped;
+    if (auto skipped = SkipParts(parts_.size()); !skipped) return skipped;
     if (offset_ >= file_.size()) return {};
     return MakeError(ErrorCode::kInvalidArgument,
                      "the backup of \"{}\" ends at byte {}, but the file has {} bytes; a file holds one backup, so "
@@ -56,14 +62,14 @@ class BackupReader : public UnitSource {
   }
 
   // Call it once, before the first unit.
-  Result<> SeekToRendition(int rendition) {
-    if (rendition >= title_.renditions_size()) return MakeCorruptionError();
-    if (auto skipped = SkipRenditions(rendition); !skipped) return skipped;
+  Result<> SeekToPart(size_t position) {
+    if (position >= parts_.size()) return MakeCorruptionError();
+    if (auto skipped = SkipParts(position); !skipped) return skipped;
     const Result<Buffer> record = ReadRecord();
     Result<Manifest> manifest = record ? Manifest::Parse(record->span()) : ForwardError(record);
     if (!manifest) return ForwardError(manifest);
     manifest_ = std::move(*manifest);
-    info_ = title_.renditions(rendition);
+    info_ = GetStorageInfo(title_, parts_[position]);
     return {};
   }
 
@@ -86,10 +92,10 @@ class BackupReader : public UnitSource {
     return MakeError(ErrorCode::kInvalidArgument, "the backup is corrupt near byte {}", offset_);
   }
 
-  Result<> SkipRenditions(int rendition_count) {
-    for (int index = 0; index < rendition_count; ++index) {
+  Result<> SkipParts(size_t count) {
+    for (const uint32_t part : std::span(parts_).first(count)) {
       if (const Result<Buffer> record = ReadRecord(); !record) return ForwardError(record);
-      offset_ += title_.renditions(index).data_bytes();
+      offset_ += GetStorageInfo(title_, part).data_bytes();
     }
     return {};
   }
@@ -113,8 +119,9 @@ class BackupReader : public UnitSource {
   }
 
   InputFile file_;
-  uint64_t offset_ = kBackupFirstLine.size();
+  uint64_t offset_ = kFirstLines[0].size();
   proto::TitleInfo title_;
+  std::vector<uint32_t> parts_;
   proto::BackupHeaderExtension extension_;
   proto::RenditionInfo info_;
   Manifest manifest_;
@@ -126,10 +133,10 @@ class BackupReader : public UnitSource {
 std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations) {
   proto::BackupHeaderExtension extension;
   *extension.mutable_revocations() = revocations;
-  return std::string(kBackupFirstLine) + WriteRecord(title.SerializeAsString() + extension.SerializeAsString());
+  return std::string(GetFirstLine(title)) + WriteRecord(title.SerializeAsString() + extension.SerializeAsString());
 }
 
-std::string WriteRenditionHeader(const Manifest& manifest) { return WriteRecord(manifest.Serialize()); }
+std::string WritePartHeader(const Manifest& manifest) { return WriteRecord(manifest.Serialize()); }
 
 bool IsBackupFile(const std::filesystem::path& path) {
   const Result<InputFile> file = InputFile::Open(path);
@@ -149,9 +156,9 @@ Result<proto::RevocationList> ReadBackupRevocations(const std::filesystem::path&
   return (*reader)->TakeRevocations();
 }
 
-Result<std::unique_ptr<UnitSource>> OpenBackupRendition(const std::filesystem::path& path, int rendition) {
+Result<std::unique_ptr<UnitSource>> OpenBackupPart(const std::filesystem::path& path, size_t position) {
   auto reader = BackupReader::Open(path);
-  if (const Result<> found = reader ? (*reader)->SeekToRendition(rendition) : ForwardError(reader); !found)
+  if (const Result<> found = reader ? (*reader)->SeekToPart(position) : ForwardError(reader); !found)
     return ForwardError(found);
   return std::move(*reader);
 }

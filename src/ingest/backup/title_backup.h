@@ -12,14 +12,15 @@ constexpr std::string_view kBackupExtension = ".stripecast";
 
 // Returns the start of a backup. With an empty `title`, it is a whole backup of only the revocations.
 std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations);
-// Returns the bytes that precede the units of each rendition.
-std::string WriteRenditionHeader(const Manifest& manifest);
+// Returns the bytes that precede the units of each track or interleaved rendition.
+std::string WritePartHeader(const Manifest& manifest);
 
 bool IsBackupFile(const std::filesystem::path& path);
 // The result has no rendition for a backup of only the revocations.
 Result<proto::TitleInfo> ReadBackupTitle(const std::filesystem::path& path);
 Result<proto::RevocationList> ReadBackupRevocations(const std::filesystem::path& path);
-// The source verifies each unit, and yields the units, times and description that the exported rendition had.
-Result<std::unique_ptr<UnitSource>> OpenBackupRendition(const std::filesystem::path& path, int rendition);
+// The source verifies each unit, and yields the units, times and description that the exported part had.
+// `position` is an index in ListCurrentParts.
+Result<std::unique_ptr<UnitSource>> OpenBackupPart(const std::filesystem::path& path, size_t position);
 
 }  // namespace stripecast

@@ -1,6 +1,6 @@
-#include "base/sha256.h"
-#include "ingest/title_operations.h"
+#include "ingest/export/export_writer.h"
 #include "protocol/slot_target.h"
+#include "protocol/title_tracks.h"
 #include "rpc/rpc_tasks.h"
 
 namespace stripecast {
@@ -32,15 +32,16 @@ Task<> VerifySlot(RpcClient& nodes, const proto::ReplicaLocation& location, Slot
 // A scrub compares pieces with the node's own manifest, so it does not notice a replica of other content.
 Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
                      const proto::ReplicaLocation& location) {
-  const auto hash = std::make_shared<Sha256>();
-  const UnitSink sink = [hash](ByteSpan unit) {
-    hash->Update(unit);
-    return Result<>();
-  };
-  Result<> exported = co_await ExportReplica(context, title, location, sink);
+  proto::TitleLocation one_replica;
+  *one_replica.mutable_title() = title;
+  *one_replica.add_replicas() = location;
+  StoredUnitReader reader(context, std::move(one_replica), {GetPartIndex(location.replica())});
+  const ExportHasher hasher;
+  Result<> exported = co_await reader.FetchManifests();
+  if (exported) exported = co_await WriteStoredUnits(context.loop, reader, hasher.GetSink());
   if (!exported) co_return exported;
-  const std::string digest = hash->FinishDigest();
-  const std::string& expected_digest = title.renditions(static_cast<int>(location.replica().rendition())).sha256();
+  const std::string digest = hasher.FinishDigest().sha256;
+  const std::string& expected_digest = GetStorageInfo(title, location.replica()).sha256();
   if (digest == expected_digest) co_return {};
   co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
 }
@@ -51,7 +52,7 @@ proto::TitleLocation OmitRepairedReplicas(const proto::TitleLocation& title) {
   *remaining.mutable_title() = title.title();
   for (const proto::ReplicaLocation& location : title.replicas()) {
     const auto is_successor = [&location](const proto::ReplicaLocation& other) {
-      return !other.is_retiring() && other.replica().rendition() == location.replica().rendition();
+      return !other.is_retiring() && GetPartIndex(other.replica()) == GetPartIndex(location.replica());
     };
     if (!location.is_retiring() || !location.is_damaged() || std::ranges::none_of(title.replicas(), is_successor)) {
       *remaining.add_replicas() = location;
@@ -70,17 +71,17 @@ Task<VerifyResult> VerifyReplicas(const TitleContext& context, proto::TitleLocat
   }
   co_await scrubs.WaitForResult();
   std::ranges::sort(total.problems);
-  const auto get_rendition = [](const proto::ReplicaLocation& location) { return location.replica().rendition(); };
-  for (uint32_t index = 0; std::cmp_less(index, title.title().renditions_size()); ++index) {
-    if (std::ranges::count(title.replicas(), index, get_rendition) > 0) continue;
-    total.problems.push_back(fmt::format("rendition {} has no replica; ingest the source again", index));
+  const auto get_part = [](const proto::ReplicaLocation& location) { return GetPartIndex(location.replica()); };
+  for (const uint32_t part : ListCurrentParts(title.title())) {
+    if (std::ranges::count(title.replicas(), part, get_part) > 0) continue;
+    total.problems.push_back(DescribePart(title.title(), part) + " has no replica; ingest the source again");
   }
   for (const proto::ReplicaLocation& location : title.replicas()) {
     const Result<> verified = co_await VerifyContent(context, title.title(), location);
     if (verified) continue;
-    total.problems.push_back(fmt::format("rendition {} in group {} does not read back as the title's content: {}",
-                                         location.replica().rendition(), location.group().group(),
-                                         verified.error().message));
+    total.problems.push_back(fmt::format("{} in group {} does not read back as the title's content: {}",
+                                         DescribePart(title.title(), GetPartIndex(location.replica())),
+                                         location.group().group(), verified.error().message));
   }
   co_return total;
 }

@@ -1,5 +1,6 @@
 #include "ingest/planner/former_sources.h"
 
+#include "ingest/planner/rendition_descriptions.h"
 #include "ingest/planner/source_files.h"
 #include "media/subtitles/subtitle_file.h"
 
@@ -66,24 +67,16 @@ void FindFormerTitle(EventLoop& loop, TitleClient& client, const PlannedTitle& t
     done(std::move(result));
   };
   // A later version stores a hash of the manifest. For its titles, other segments mean that the manifest has changed.
-  const auto has_manifest_hash = std::make_shared<bool>();
-  const auto inspect_manifest = [has_manifest_hash](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
-    proto::MediaDescription saved;
-    *has_manifest_hash |= saved.ParseFromString(manifest.media_description) && !saved.manifest_sha256().empty();
-    return std::string();
-  };
-  const auto compare_hashes = [&loop, &client, &title, error, finish,
-                               has_manifest_hash](const Result<proto::TitleInfo>& saved) {
-    if (!saved || *has_manifest_hash) return finish(std::unexpected(error));
+  client.FetchManifests(title.name, [&loop, &client, &title, error, finish](const Result<TitleManifests>& saved) {
+    const auto has_hash = [](const proto::MediaDescription& rendition) { return !rendition.manifest_sha256().empty(); };
+    if (!saved || std::ranges::any_of(DescribeRenditions(*saved), has_hash)) return finish(std::unexpected(error));
     const auto request = std::make_shared<IngestRequest>(IngestRequest{.name = title.name});
     loop.RunOnWorker([request, &title, error] { request->renditions = ListFormerRenditions(title, error); },
                      [request, &client, error, finish] {
                        if (request->renditions.empty()) return finish(std::unexpected(error));
                        client.IngestTitle(std::move(*request), finish);
                      });
-  };
-  client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = inspect_manifest},
-                     compare_hashes);
+  });
 }
 
 }  // namespace stripecast

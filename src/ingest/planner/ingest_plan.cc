@@ -6,21 +6,41 @@
 
 #include "base/exceptions.h"
 #include "ingest/backup/title_backup.h"
-#include "media/media_file.h"
+#include "media/tracks/track_splitter.h"
 #include "protocol/title_name.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
 
-Result<> AddBackup(const std::filesystem::path& path, PlannedTitle& title) {
+Result<std::shared_ptr<TrackSplitter>> SplitBackupRendition(const std::filesystem::path& path, int index,
+                                                            UnitIndex unit_count) {
+  Result<std::unique_ptr<UnitSource>> source = OpenBackupPart(path, index);
+  if (!source) return ForwardError(source);
+  const std::string description = (*source)->GetSummary().media_description;
+  return TrackSplitter::OpenStoredUnits(std::move(*source), description, unit_count);
+}
+
+Result<> AddBackup(const std::filesystem::path& path, bool is_only_source, PlannedTitle& title) {
   const Result<proto::TitleInfo> stored = ReadBackupTitle(path);
   if (!stored) return ForwardError(stored);
   title.name = stored->name();
   if (title.renditions.empty()) title.first_backup = path;
-  for (int index = 0; index < stored->renditions_size(); ++index) {
-    title.renditions.emplace_back([path, index] { return OpenBackupRendition(path, index); });
+  if (HasTracks(*stored) && !is_only_source) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "a backup of tracks cannot be combined with other files; restore it, then run `stripecast tracks add`");
+  }
+  if (HasTracks(*stored)) title.stored_tracks = {*stored};
+  for (int index = 0; const uint32_t part : ListCurrentParts(*stored)) {
+    const proto::RenditionInfo& info = GetStorageInfo(*stored, part);
+    const UnitSourceFactory open_part = std::bind_front(OpenBackupPart, path, index);
+    (title.stored_tracks ? title.stored_tracks->tracks : title.renditions).push_back(open_part);
+    if (!title.stored_tracks)
+      title.splitters.emplace_back(std::bind_front(SplitBackupRendition, path, index, info.unit_count()));
     title.inputs.emplace_back();
-    title.source_bytes += stored->renditions(index).data_bytes();
+    title.source_bytes += info.data_bytes();
+    ++index;
   }
   return {};
 }
@@ -36,7 +56,7 @@ class TimelineLoader {
   }
 
  private:
-  // Every rendition gets all subtitle files, because a playback may be admitted for only some renditions.
+  // Every rendition gets all subtitle files, because a playback of an interleaved title may have only some.
   [[nodiscard]] Result<std::shared_ptr<TitleTimeline>> LoadTimeline() const {
     std::vector<std::vector<MediaInput>> inputs;
     for (const IngestSource& source : sources_) {
@@ -68,6 +88,10 @@ Result<> AddRenditions(const IngestSource& source, const std::shared_ptr<Timelin
       const auto timeline = loader->GetTimeline();
       return timeline ? OpenMediaInput(*timeline, index) : ForwardError(timeline);
     });
+    title.splitters.emplace_back([loader, index] {
+      const auto timeline = loader->GetTimeline();
+      return timeline ? TrackSplitter::OpenInput(*timeline, index) : ForwardError(timeline);
+    });
     title.inputs.emplace_back([loader, index]() -> Result<MediaInput> {
       const auto timeline = loader->GetTimeline();
       if (!timeline) return ForwardError(timeline);
@@ -77,14 +101,22 @@ Result<> AddRenditions(const IngestSource& source, const std::shared_ptr<Timelin
   return {};
 }
 
-PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name) {
+PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
+                       TitleLayout layout) {
   PlannedTitle title{.name = sources.front().title_name};
   const auto loader = std::make_shared<TimelineLoader>(sources);
   for (const IngestSource& source : sources) {
     title.files.push_back(source.path);
     if (title.validity)
-      title.validity = source.is_backup ? AddBackup(source.path, title) : AddRenditions(source, loader, title);
+      title.validity =
+          source.is_backup ? AddBackup(source.path, sources.size() == 1, title) : AddRenditions(source, loader, title);
   }
+  const IngestSource& first = sources.front();
+  if (layout == TitleLayout::kDefault && sources.size() == 1 && !first.is_package)
+    title.stays_interleaved = [path = first.path, is_backup = first.is_backup] {
+      return is_backup || CanStoreUnchanged(path);
+    };
+  if (layout == TitleLayout::kInterleaved) title.stays_interleaved = [] { return true; };
   title.name = name.value_or(title.name);
   if (title.validity) title.validity = ValidateTitleName(title.name);
   return title;
@@ -117,7 +149,16 @@ IngestSources FindSources(const std::vector<std::string>& paths, const std::opti
 
 }  // namespace
 
-IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
+IngestRequest PlannedTitle::MakeRequest() const {
+  return {.name = name,
+          .renditions = renditions,
+          .splitters = splitters,
+          .stays_interleaved = stays_interleaved,
+          .stored_tracks = stored_tracks};
+}
+
+IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name,
+                      TitleLayout layout) {
   IngestSources found = FindSources(paths, title_name);
   IngestPlan plan{.skipped_files = found.skipped_files};
   std::set<std::filesystem::path> titleless_backups;
@@ -129,12 +170,12 @@ IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional
   }
   std::erase_if(found.sources, [&](const IngestSource& source) { return titleless_backups.contains(source.path); });
   if (title_name && (titleless_backups.empty() || !found.sources.empty())) {
-    plan.titles.push_back(PlanTitle(found.sources, title_name));
+    plan.titles.push_back(PlanTitle(found.sources, title_name, layout));
     return plan;
   }
   std::map<std::string, std::filesystem::path> first_file_by_name;
   for (const IngestSource& source : found.sources) {
-    PlannedTitle& title = plan.titles.emplace_back(PlanTitle({&source, 1}, std::nullopt));
+    PlannedTitle& title = plan.titles.emplace_back(PlanTitle({&source, 1}, std::nullopt, layout));
     if (!title.validity) continue;
     if (const auto [first, is_new] = first_file_by_name.emplace(NormalizeTitleName(title.name), source.path); !is_new) {
       title.validity =

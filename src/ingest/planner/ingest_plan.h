@@ -4,11 +4,24 @@
 
 namespace stripecast {
 
+enum class TitleLayout : uint8_t {
+  kDefault,  // Tracks, except for one file that can be stored unchanged, or one backup of an interleaved title.
+  kTracks,
+  kInterleaved,
+};
+
 struct PlannedTitle {
+  // Returns the sources as a request, without options.
+  [[nodiscard]] IngestRequest MakeRequest() const;
+
   std::string name;
   std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
+  // These four are as in IngestRequest.
   std::vector<UnitSourceFactory> renditions;
-  // For each rendition; null for one from a backup. Once one of these or of `renditions` has been called, they hold the
+  std::vector<TrackSplitterFactory> splitters;
+  std::function<bool()> stays_interleaved;
+  std::optional<StoredTracks> stored_tracks;
+  // For each rendition; null for one from a backup. Once one of these or a factory has been called, they hold the
   // title's segment lists until all are destroyed.
   std::vector<std::function<Result<MediaInput>()>> inputs;
   bool has_unhashed_sources = false;  // Subtitle files or manifests, which the title's source hashes do not cover.
@@ -26,6 +39,7 @@ struct IngestPlan {
 
 // Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise
 // each is a title.
-IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name);
+IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name,
+                      TitleLayout layout);
 
 }  // namespace stripecast

@@ -10,6 +10,7 @@
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/sidecar_finder.h"
 #include "ingest/planner/source_files.h"
+#include "media/demux/package/key_systems.h"
 #include "media/demux/package/sidecar_label.h"
 #include "media/subtitles/subtitle_file.h"
 
@@ -98,6 +99,7 @@ std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::p
     source.is_backup = *role == FileRole::kBackup;
     source.is_package = *role++ == FileRole::kPackage;
     if (source.is_package) source.title_name = NamePackage(file, source.title_name);
+    if (source.is_package) source.other_manifests = packages.ListDuplicates(file);
     const Package package = source.is_backup ? Package() : ReadSourcePackage(source);
     source.validity = package.validity;
     source.warnings = package.warnings;
@@ -170,6 +172,9 @@ Result<std::vector<MediaInput>> ReadRenditions(const IngestSource& source) {
   if (!package.validity) return ForwardError(package.validity);
   if (package.renditions.size() != source.rendition_count)
     return MakeError(ErrorCode::kInvalidArgument, "the manifest has changed");
+  for (const fs::path& path : source.other_manifests) {
+    if (const std::optional<Package> other = ReadPackage(path)) MergeKeySystems(*other, package);
+  }
   return std::move(package.renditions);
 }
 

@@ -19,6 +19,7 @@ struct IngestSource {
   size_t rendition_count = 1;
   uint64_t size = 0;  // The sum over the renditions; 0 for a backup.
   std::vector<TrackInput> sidecars;
+  std::vector<std::filesystem::path> other_manifests;  // For the same segments. They may signal further DRM systems.
 };
 
 // Reads the renditions of `source`, which is valid and no backup.

@@ -145,6 +145,14 @@ std::optional<fs::path> PackageSet::FindOriginal(const fs::path& path) const {
   return originals_.contains(path) ? std::optional(originals_.at(path)) : std::nullopt;
 }
 
+std::vector<fs::path> PackageSet::ListDuplicates(const fs::path& path) const {
+  std::vector<fs::path> duplicates;
+  for (const auto& [duplicate, original] : originals_) {
+    if (original == path) duplicates.push_back(duplicate);
+  }
+  return duplicates;
+}
+
 bool PackageSet::IsMember(const fs::path& path) const {
   const size_t hash = HashPath(path);
   return whole_members_.contains(hash) || partial_members_.contains(hash) ||

@@ -21,6 +21,8 @@ class PackageSet {
   // If `path` is a second manifest for the same video, with no file of its own, returns the first. That
   // includes the manifest of a clip in a subdirectory, if the first joins such clips.
   [[nodiscard]] std::optional<std::filesystem::path> FindOriginal(const std::filesystem::path& path) const;
+  // Returns the manifests of this set for which FindOriginal returns `path`.
+  [[nodiscard]] std::vector<std::filesystem::path> ListDuplicates(const std::filesystem::path& path) const;
   [[nodiscard]] bool IsMember(const std::filesystem::path& path) const;
   // Returns whether some manifest lists all of the file at `path`, apart from its index.
   [[nodiscard]] bool IsWholeMember(const std::filesystem::path& path) const;

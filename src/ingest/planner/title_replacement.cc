@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/quote.h"
-#include "media/media_description.pb.h"
+#include "ingest/planner/rendition_descriptions.h"
 #include "media/track_roles.h"
 
 namespace stripecast {
@@ -25,9 +25,7 @@ struct ListedTrack {
 // By label and occurrence in a rendition, so that a track of several renditions has one entry.
 using TitleTracks = std::map<std::tuple<TrackKind, std::string, size_t>, ListedTrack>;
 
-void AddRenditionTracks(const Manifest& manifest, TitleTracks& tracks) {
-  proto::MediaDescription description;
-  description.ParseFromString(manifest.media_description);
+void AddRenditionTracks(const proto::MediaDescription& description, TitleTracks& tracks) {
   std::map<std::pair<TrackKind, std::string>, size_t> counts;
   const auto add_track = [&](const ListedTrack& track) {
     const std::string key =
@@ -42,15 +40,13 @@ void AddRenditionTracks(const Manifest& manifest, TitleTracks& tracks) {
 }
 
 void FetchTracks(TitleClient& client, const std::string& name, Completion<TitleTracks> done) {
-  const auto tracks = std::make_shared<TitleTracks>();
-  const auto add_tracks = [tracks](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
-    AddRenditionTracks(manifest, *tracks);
-    return std::string();
-  };
-  client.ExportTitle({.name = name, .includes_all_renditions = true, .on_manifest = add_tracks},
-                     [tracks, done = std::move(done)](const Result<proto::TitleInfo>& title) mutable {
-                       done(title ? Result<TitleTracks>(std::move(*tracks)) : ForwardError(title));
-                     });
+  client.FetchManifests(name, [done = std::move(done)](const Result<TitleManifests>& title) mutable {
+    if (!title) return done(ForwardError(title));
+    TitleTracks tracks;
+    for (const proto::MediaDescription& description : DescribeRenditions(*title))
+      AddRenditionTracks(description, tracks);
+    done(std::move(tracks));
+  });
 }
 
 // The tests for whether `later` continues `earlier`, from the strictest.

@@ -17,6 +17,7 @@ class ReplicaWriter {
   // `location` must be valid.
   ReplicaWriter(EventLoop& loop, RpcClient& client, proto::ReplicaLocation location);
 
+  [[nodiscard]] const proto::ReplicaLocation& location() const { return location_; }
   [[nodiscard]] const proto::ReplicaInfo& replica() const { return location_.replica(); }
   // Returns whether a node has failed a request.
   [[nodiscard]] bool has_failed() const { return has_failed_; }

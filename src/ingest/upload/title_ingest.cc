@@ -1,24 +1,13 @@
-#include <spdlog/spdlog.h>
-
-#include "base/quote.h"
-#include "base/sha256.h"
-#include "ingest/title_operations.h"
 #include "ingest/upload/rendition_info.h"
-#include "ingest/upload/rendition_upload.h"
+#include "ingest/upload/track_info.h"
+#include "ingest/upload/track_upload.h"
+#include "ingest/upload/unit_pipeline.h"
 #include "io/loop_tasks.h"
-#include "protocol/group_config.h"
-#include "protocol/replica_reader.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
 
-constexpr int kMaxAttemptCount = 4;
-constexpr Duration kFirstGrantTimeout = 15s;
-// Outlasts the assignment of a spare.
-constexpr Duration kRetryGrantTimeout = 30s;
-// How long a retry waits for another group, times the square of the failure count. It also lets the head-end notice a
-// failed node before the same group is tried again.
-constexpr Duration kOtherGroupTimeout = 2s;
 // RFC 8216 lets renditions differ by one segment.
 constexpr Duration kMaxRenditionDurationDifference = 2s;
 
@@ -33,204 +22,239 @@ void WarnOfUnequalDurations(IngestResult& result) {
       ToSeconds(difference)));
 }
 
-// Saves one title. Each attempt begins an ingest in the catalog, uploads and prepares every rendition, and publishes.
-class Ingest {
- public:
-  Ingest(const TitleContext& context, const IngestRequest& request) : context_(context), request_(request) {
-    begin_request_.set_name(request.name);
-    begin_request_.set_rendition_count(request.renditions.size());
-    begin_request_.set_replace(request.replace);
+// Returns the digest that an upload of `source` would record as its source_sha256. It blocks.
+Result<std::string> HashSource(UnitSource& source) {
+  if (auto digest = source.HashSourceFile(); !digest || !digest->empty()) return digest;
+  Sha256 hash;
+  while (true) {
+    const auto unit = source.ReadUnit();
+    if (!unit) return ForwardError(unit);
+    if (!*unit) break;
+    hash.Update((*unit)->data.span());
   }
+  const std::string source_sha256 = source.GetSummary().source_sha256;
+  return source_sha256.empty() ? hash.FinishDigest() : source_sha256;
+}
 
-  Task<IngestResult> RunAttempts() {
-    Result<IngestResult> result;
-    for (; failure_count_ < kMaxAttemptCount; ++failure_count_) {
-      if (!result) spdlog::warn("retrying the ingest of {}: {}", QuoteText(request_.name), result.error().message);
-      const auto grant = co_await BeginAttempt();
-      if (!grant && result) co_return ForwardError(grant);
-      if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);
-      if (grant->has_existing_title()) {
-        co_return IngestResult{.title = grant->existing_title(),
-                               .was_already_saved = !begin_request_.has_retried_publish(),
-                               .has_saved_manifest = true};
-      }
+Result<std::string> HashSource(TrackSplitter& splitter) { return splitter.HashSourceFile(); }
 
-      if (grant->last_version() <= begin_request_.retried_publish().last_version()) {
-        begin_request_.clear_retried_publish();  // It has had no effect, and the grant has aborted it.
-      }
-      result = co_await WriteAndPublish(*grant);
-      if (result) break;
-      // A publish whose response was lost may have succeeded. The abort then does nothing, and the next attempt finds
-      // the title by `retried_publish`.
-      co_await CallAsync(&CatalogApi::AbortIngest, context_.catalog, *grant);
-      // Another client has published the name first, possibly from the same sources.
-      if (result.error().code == ErrorCode::kAlreadyExists && begin_request_.source_sha256s().empty()) {
-        begin_request_.clear_retried_publish();
-        continue;
-      }
-      if (!IsClusterFailure(result.error())) break;
-      begin_request_.add_excluded_groups(grant->group().group());
-    }
-    co_return result;
-  }
-
- private:
-  [[nodiscard]] bool IsClusterFailure(const Error& error) const {
-    return !has_source_failed_ && error.code != ErrorCode::kAlreadyExists &&
-           error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kUnauthenticated &&
-           error.code != ErrorCode::kPermissionDenied;
-  }
-
-  Task<proto::IngestGrant> BeginAttempt() {
-    sources_.clear();
-    begin_request_.clear_estimated_bytes();
-    for (const UnitSourceFactory& factory : request_.renditions) {
-      auto source = co_await ComputeOnWorker(context_.loop, factory);
-      if (!source) co_return ForwardError(source);
-      begin_request_.set_estimated_bytes(begin_request_.estimated_bytes() + (*source)->EstimateLength());
-      sources_.push_back(std::move(*source));
-    }
-
-    auto grant = co_await RequestGrant();
-    if (!grant && grant.error().code == ErrorCode::kAlreadyExists && begin_request_.source_sha256s().empty()) {
-      for (const UnitSourceFactory& factory : request_.renditions) {
-        const auto digest = co_await HashOnWorker(factory);
-        if (!digest) co_return ForwardError(digest);
-        begin_request_.add_source_sha256s(*digest);
-      }
-      grant = co_await RequestGrant();
-    }
-    if (!grant && grant.error().code != ErrorCode::kAlreadyExists && !begin_request_.excluded_groups().empty()) {
-      begin_request_.clear_excluded_groups();
-      grant = co_await RequestGrant();
-    }
-    co_return grant;
-  }
-
-  Task<proto::IngestGrant> RequestGrant() {
-    Duration timeout = failure_count_ == 0 ? kFirstGrantTimeout : kRetryGrantTimeout;
-    if (!begin_request_.excluded_groups().empty()) timeout = kOtherGroupTimeout * failure_count_ * failure_count_;
-    return CallAsync<proto::IngestGrant>(&CatalogApi::BeginIngest, context_.catalog, begin_request_, timeout);
-  }
-
-  Task<std::string> HashOnWorker(const UnitSourceFactory& factory) {
-    return ComputeOnWorker(context_.loop, [factory] {
+template <typename Factory>
+Task<std::vector<std::string>> HashEachSource(EventLoop& loop, const std::vector<Factory>& factories) {
+  std::vector<std::string> digests;
+  for (const Factory& factory : factories) {
+    const auto hashing = ComputeOnWorker(loop, [factory] {
       const auto source = factory();
       return source ? HashSource(**source) : ForwardError(source);
     });
+    const auto digest = co_await hashing;
+    if (!digest) co_return ForwardError(digest);
+    digests.push_back(*digest);
   }
+  co_return digests;
+}
 
-  // The results are not needed: an aborted ingest fails at its next write or at its publish.
-  Task<> RenewPeriodically(const proto::IngestGrant& grant) {
-    while (true) {
-      co_await SleepFor(context_.loop, kIngestRenewalInterval);
-      context_.catalog.RenewIngest(grant, [](const Result<>&) {});
-    }
+// Returns whether `request` has the video and audio of the damaged `title`. It then loses the subtitles that `title`
+// lacks, because a repair changes no revision.
+bool ReduceToRepair(const proto::TitleInfo& title, proto::PublishIngestRequest& request) {
+  const auto is_saved = [&](const proto::TrackInfo& track) {
+    return std::ranges::count(title.tracks(), track.track_id(), &proto::TrackInfo::track_id) > 0;
+  };
+  for (const proto::TrackInfo& track : request.tracks()) {
+    if (track.kind() != proto::TrackInfo::SUBTITLES && !is_saved(track)) return false;
   }
-
-  // Returns the manifest of rendition `index` of `title` from any node that has it.
-  Task<Manifest> FetchSavedManifest(const proto::TitleLocation& title, int index) {
-    for (const proto::ReplicaLocation& location : title.replicas()) {
-      if (std::cmp_not_equal(location.replica().rendition(), index) || !IsValidLocation(location)) continue;
-      ReplicaReader reader(context_.loop, context_.nodes, location);
-      const auto bytes = co_await reader.FetchManifest(title.title().renditions(index).manifest_sha256());
-      if (bytes) co_return Manifest::Parse(bytes->span());
-    }
-    co_return MakeError(ErrorCode::kUnavailable, "no node has the manifest of rendition {}", index);
+  for (int index = request.tracks_size() - 1; index >= 0; --index) {
+    if (is_saved(request.tracks(index))) continue;
+    request.mutable_tracks()->DeleteSubrange(index, 1);
+    request.mutable_track_replica_ids()->ExtractSubrange(index, 1, nullptr);
   }
+  return true;
+}
 
-  // Makes `manifest` that of the damaged `title` if their units are equal. Returns whether it then has all subtitles
-  // of that rendition.
-  Task<bool> ReconcileManifest(const proto::TitleLocation& title, int index, Manifest& manifest, IngestResult& result) {
-    if (index >= title.title().renditions_size()) co_return false;
-    if (ComputeSha256(AsBytes(manifest.Serialize())) == title.title().renditions(index).manifest_sha256()) {
-      co_return true;
-    }
-    auto saved = co_await FetchSavedManifest(title, index);
-    if (!saved) co_return false;
-    if (saved->sha256 != manifest.sha256 || saved->unit_lengths != manifest.unit_lengths) {
-      co_return request_.keeps_subtitles&& request_.keeps_subtitles(*saved, manifest);
-    }
-    manifest = std::move(*saved);
-    result.has_saved_manifest = true;
-    co_return true;
-  }
+// The renditions of an IngestRequest, interleaved or as tracks.
+class SourceContent : public IngestContent {
+ public:
+  SourceContent(const TitleContext& context, const IngestRequest& request, bool stores_tracks)
+      : context_(context), request_(request), stores_tracks_(stores_tracks) {}
 
-  void RecordPublishAttempt(const proto::IngestGrant& grant, const proto::PublishIngestRequest& request) {
-    if (!begin_request_.has_retried_publish()) {
-      begin_request_.mutable_retried_publish()->set_last_version(grant.last_version());
-    }
-    proto::RetriedPublish& retry = *begin_request_.mutable_retried_publish();
-    retry.set_ingest_id(grant.ingest_id());
-    retry.clear_manifest_sha256s();
-    for (const auto& rendition : request.renditions()) retry.add_manifest_sha256s(rendition.manifest_sha256());
-  }
-
-  Task<IngestResult> WriteAndPublish(const proto::IngestGrant& grant) {
-    const auto renewal = RenewPeriodically(grant);
-    proto::TitleLocation damaged_title;
-    if (!request_.replace && !begin_request_.source_sha256s().empty()) {
-      auto located =
-          co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
-      if (!located && located.error().code != ErrorCode::kNotFound) co_return ForwardError(located);
-      if (located) damaged_title = std::move(*located);
-    }
-    const std::function<void(size_t)> on_written = [this, done_bytes = uint64_t{0}](size_t length) mutable {
-      done_bytes += length;
-      if (request_.on_progress)
-        request_.on_progress(done_bytes, std::max(done_bytes, begin_request_.estimated_bytes()));
-    };
-    IngestResult result;
-    proto::PublishIngestRequest publish_request;
-    publish_request.set_superseded_version(damaged_title.title().version());
-    for (int index = 0; std::cmp_less(index, sources_.size()); ++index) {
-      proto::ReplicaLocation location;
-      *location.mutable_group() = grant.group();
-      if (index < grant.replicas_size()) *location.mutable_replica() = grant.replicas(index);
-      if (!IsValidLocation(location)) {
-        co_return MakeError(ErrorCode::kInternal, "the head-end granted no valid replica for rendition {}", index);
+  Task<> OpenSources(proto::BeginIngestRequest& request) override {
+    sources_.clear();
+    readers_.clear();
+    request.set_rendition_count(stores_tracks_ ? request_.splitters.size() : request_.renditions.size());
+    for (size_t index = 0; index < request.rendition_count(); ++index) {
+      if (stores_tracks_) {
+        SplitterReader& reader = readers_.emplace_back(context_.loop, request_.splitters[index]);
+        auto opened = co_await reader.OpenSource(request);
+        if (!opened) co_return opened;
+        continue;
       }
+      auto source = co_await ComputeOnWorker(context_.loop, request_.renditions[index]);
+      if (!source) co_return ForwardError(source);
+      request.set_estimated_bytes(request.estimated_bytes() + (*source)->EstimateLength());
+      sources_.push_back(std::move(*source));
+    }
+    co_return {};
+  }
 
-      ReplicaWriter writer(context_.loop, context_.nodes, location);
-      auto rendition = co_await UploadRendition(context_.loop, std::move(sources_[index]), writer, on_written);
-      has_source_failed_ = !rendition && !writer.has_failed();
+  Task<std::vector<std::string>> HashSources() override {
+    return stores_tracks_ ? HashEachSource(context_.loop, request_.splitters)
+                          : HashEachSource(context_.loop, request_.renditions);
+  }
+
+  bool AdoptLayout(const proto::TitleInfo& title) override {
+    if (request_.renditions.empty() || request_.splitters.empty() || std::exchange(has_adopted_layout_, true))
+      return false;
+    return std::exchange(stores_tracks_, HasTracks(title)) != HasTracks(title);
+  }
+
+  Task<proto::PublishIngestRequest> UploadReplicas(IngestAttempt& attempt) override {
+    return stores_tracks_ ? UploadTracks(attempt) : UploadRenditions(attempt);
+  }
+
+ private:
+  void AddWarnings(size_t rendition, const SourceSummary& summary, IngestResult& result) const {
+    for (const std::string& warning : summary.warnings) {
+      result.warnings.push_back(
+          sources_.size() + readers_.size() == 1 ? warning : fmt::format("rendition {}: {}", rendition, warning));
+    }
+  }
+
+  Task<proto::PublishIngestRequest> UploadTracks(IngestAttempt& attempt) {
+    TrackUpload upload(attempt);
+    for (size_t index = 0; index < readers_.size(); ++index) {
+      const auto summary = co_await upload.UploadSource(readers_[index]);
+      if (!summary) co_return ForwardError(summary);
+      AddWarnings(index, summary->source, attempt.result());
+    }
+    const auto finished = co_await upload.FinishUpload();
+    if (!finished) co_return ForwardError(finished);
+    proto::PublishIngestRequest request = upload.MakePublishRequest();
+    const proto::TitleInfo& damaged = attempt.damaged_title().title();
+    if (!HasTracks(damaged)) co_return request;
+    attempt.result().has_saved_manifest = ReduceToRepair(damaged, request);
+    // Another release may convert the same sources to other tracks. They replace the damaged ones unless one is lost.
+    const auto count_subtitles = [](const auto& tracks) {
+      return std::ranges::count(tracks, proto::TrackInfo::SUBTITLES, &proto::TrackInfo::kind);
+    };
+    if (!attempt.result().has_saved_manifest && GetCurrentRevision(damaged).revision() == 1 &&
+        count_subtitles(damaged.tracks()) == 0) {
+      request.set_superseded_version(damaged.version());
+    }
+    co_return request;
+  }
+
+  Task<proto::PublishIngestRequest> UploadRenditions(IngestAttempt& attempt) {
+    proto::PublishIngestRequest request;
+    request.set_superseded_version(attempt.damaged_title().title().version());
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      const auto writers = co_await attempt.OpenReplicas(1);
+      if (!writers) co_return ForwardError(writers);
+      ReplicaWriter& writer = *writers->front();
+      auto rendition = co_await UploadPart(context_.loop, std::move(sources_[index]), writer, attempt.on_written());
       if (!rendition) co_return ForwardError(rendition);
-      const auto keeps_subtitles = co_await ReconcileManifest(damaged_title, index, rendition->manifest, result);
-      if (!*keeps_subtitles) publish_request.clear_superseded_version();
+      const auto keeps_subtitles = co_await ReconcileManifest(attempt, index, rendition->manifest);
+      if (!*keeps_subtitles) request.clear_superseded_version();
       const auto prepared = co_await writer.PrepareReplica(rendition->manifest);
       if (!prepared) co_return ForwardError(prepared);
 
       const SourceSummary& summary = rendition->summary;
-      proto::RenditionInfo& info = *publish_request.add_renditions();
-      info = SummarizeRendition(rendition->manifest, GetErasureScheme(location.replica()));
+      proto::RenditionInfo& info = *request.add_renditions();
+      info = SummarizeRendition(rendition->manifest, GetErasureScheme(writer.replica()));
       if (!summary.source_sha256.empty()) info.set_source_sha256(summary.source_sha256);
-      for (const std::string& warning : summary.warnings) {
-        result.warnings.push_back(sources_.size() == 1 ? warning : fmt::format("rendition {}: {}", index, warning));
-      }
+      AddWarnings(index, summary, attempt.result());
     }
+    co_return request;
+  }
 
-    RecordPublishAttempt(grant, publish_request);
-    auto title =
-        co_await CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, publish_request);
-    if (!title) co_return ForwardError(title);
-    result.title = std::move(*title);
-    WarnOfUnequalDurations(result);
-    co_return result;
+  // Makes `manifest` that of the damaged title if their units are equal. Returns whether it then has all subtitles of
+  // that rendition.
+  Task<bool> ReconcileManifest(IngestAttempt& attempt, uint32_t index, Manifest& manifest) {
+    const proto::TitleInfo& title = attempt.damaged_title().title();
+    if (HasTracks(title) || std::cmp_greater_equal(index, title.renditions_size())) co_return false;
+    if (ComputeSha256(AsBytes(manifest.Serialize())) == GetStorageInfo(title, index).manifest_sha256()) co_return true;
+    StoredUnitReader reader(context_, attempt.damaged_title(), {index});
+    const auto fetched = co_await reader.FetchManifests();
+    if (!fetched) co_return false;
+    const Manifest& saved = reader.manifests().front();
+    if (saved.sha256 != manifest.sha256 || saved.unit_lengths != manifest.unit_lengths) {
+      co_return request_.keeps_subtitles&& request_.keeps_subtitles(saved, manifest);
+    }
+    manifest = saved;
+    attempt.result().has_saved_manifest = true;
+    co_return true;
   }
 
   const TitleContext& context_;
   const IngestRequest& request_;
-  proto::BeginIngestRequest begin_request_;
+  bool stores_tracks_;
+  bool has_adopted_layout_ = false;
   std::vector<std::shared_ptr<UnitSource>> sources_;
-  int failure_count_ = 0;
-  bool has_source_failed_ = false;
+  std::deque<SplitterReader> readers_;
+};
+
+// The tracks of a backup, which keep their ids and exports.
+class RestoredContent : public IngestContent {
+ public:
+  RestoredContent(const TitleContext& context, const StoredTracks& backup) : context_(context), backup_(backup) {}
+
+  Task<> OpenSources(proto::BeginIngestRequest& request) override {
+    request.set_rendition_count(backup_.title.renditions_size());
+    request.set_track_count(backup_.tracks.size());
+    for (const uint32_t track : ListCurrentParts(backup_.title))
+      request.set_estimated_bytes(request.estimated_bytes() + GetStorageInfo(backup_.title, track).data_bytes());
+    co_return {};
+  }
+
+  Task<std::vector<std::string>> HashSources() override {
+    std::vector<std::string> digests;
+    for (const proto::RenditionInfo& rendition : backup_.title.renditions())
+      digests.push_back(rendition.source_sha256());
+    co_return digests;
+  }
+
+  Task<proto::PublishIngestRequest> UploadReplicas(IngestAttempt& attempt) override {
+    TrackUpload upload(attempt);
+    for (const UnitSourceFactory& factory : backup_.tracks) {
+      auto source = co_await ComputeOnWorker(context_.loop, factory);
+      if (!source) co_return ForwardError(source);
+      const auto uploaded = co_await upload.UploadStoredTrack(std::move(*source));
+      if (!uploaded) co_return ForwardError(uploaded);
+    }
+    const auto finished = co_await upload.FinishUpload();
+    if (!finished) co_return ForwardError(finished);
+    proto::PublishIngestRequest request = upload.MakePublishRequest();
+    *request.mutable_renditions() = backup_.title.renditions();
+    // Removed tracks are not restored, so the indexes shift.
+    const std::vector<uint32_t> saved_indexes = ListCurrentParts(backup_.title);
+    for (proto::RenditionInfo& rendition : *request.mutable_renditions()) {
+      for (uint32_t& track : *rendition.mutable_export_tracks())
+        track = std::ranges::find(saved_indexes, track) - saved_indexes.begin();
+    }
+    co_return request;
+  }
+
+ private:
+  const TitleContext& context_;
+  const StoredTracks& backup_;
 };
 
 }  // namespace
 
 Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request) {
-  Ingest ingest(context, request);
-  co_return co_await ingest.RunAttempts();
+  bool stores_tracks = !request.splitters.empty();
+  if (stores_tracks && request.stays_interleaved) {
+    const auto decision =
+        ComputeOnWorker(context.loop, [decide = request.stays_interleaved] { return Result<bool>(decide()); });
+    const auto stays_interleaved = co_await decision;
+    stores_tracks = !*stays_interleaved;
+  }
+  std::unique_ptr<IngestContent> content = std::make_unique<SourceContent>(context, request, stores_tracks);
+  if (request.stored_tracks) content = std::make_unique<RestoredContent>(context, *request.stored_tracks);
+  proto::BeginIngestRequest begin_request;
+  begin_request.set_name(request.name);
+  begin_request.set_replace(request.replace);
+  auto result = co_await RunIngestAttempts(context, begin_request, *content, request.on_progress);
+  if (result && !result->was_already_saved) WarnOfUnequalDurations(*result);
+  co_return result;
 }
 
 }  // namespace stripecast

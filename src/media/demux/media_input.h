@@ -35,13 +35,18 @@ struct TrackInput {
   proto::TrackLabel label;   // Its fields override those of the input's first audio track or of its subtitles.
   bool is_packaged = false;  // A manifest lists it.
   std::map<std::string, proto::TrackLabel> caption_labels;  // Of video, by the stream id of proto::CaptionLabel.
+  std::vector<proto::KeySystem> key_systems;
 };
 
-// Everything that becomes one rendition.
+// What the first of the inputs of a container must have. Any input may have audio.
+enum class MainTrack : uint8_t { kVideo, kAudio };
+
+// Everything that becomes one rendition, or some audio tracks.
 struct MediaInput {
-  std::vector<TrackInput> streams;  // The first has the video, and any may have audio.
+  std::vector<TrackInput> streams;
   std::vector<TrackInput> subtitles;
   bool has_periods = false;  // The parts are DASH periods.
+  MainTrack main_track = MainTrack::kVideo;
 };
 
 }  // namespace stripecast

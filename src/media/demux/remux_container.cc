@@ -1,7 +1,6 @@
 #include "media/demux/remux_container.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "media/demux/frame_queue.h"
 #include "media/demux/part_reader.h"
@@ -26,14 +25,10 @@ struct RemuxInput {
 // Merges the tracks' frames by time. Offsets count the bytes of that sequence, as an upper bound for the output's.
 class RemuxContainer : public Container {
  public:
-  RemuxContainer(const InputFile& file, std::deque<RemuxInput> inputs, TrackSelection selection,
-                 std::deque<FrameQueue> queues)
-      : inputs_(std::move(inputs)),
-        selection_(std::move(selection)),
-        queues_(std::move(queues)),
-        hash_thread_(
-            [this, file](const std::stop_token& stop_token) { source_sha256_ = file.ComputeSha256(stop_token); }) {}
+  RemuxContainer(std::deque<RemuxInput> inputs, TrackSelection selection, std::deque<FrameQueue> queues)
+      : inputs_(std::move(inputs)), selection_(std::move(selection)), queues_(std::move(queues)) {}
 
+  bool is_remuxer() const override { return true; }
   const proto::MediaDescription& GetDescription() const override { return selection_.description; }
   uint64_t GetEndOffset() const override { return end_offset_; }
 
@@ -55,7 +50,8 @@ class RemuxContainer : public Container {
   }
 
   Result<Buffer> ReadUnitData(const PlannedUnit& unit) override {
-    if (unit.begin_offset == 0) WriteHeader();
+    const bool is_first_unit = fragment_count_ == 0;
+    if (is_first_unit) WriteHeader();
     std::vector<TrackFragment> fragments(queues_.size());
     const auto end = std::ranges::lower_bound(frames_, unit.end_offset, {}, &MergedFrame::offset);
     for (const auto& [track, offset, frame] : std::ranges::subrange(frames_.begin(), end)) {
@@ -67,14 +63,12 @@ class RemuxContainer : public Container {
     }
     std::erase_if(fragments, [](const TrackFragment& fragment) { return fragment.samples.empty(); });
     Buffer data = WriteMovieFragment(++fragment_count_, fragments,
-                                     unit.begin_offset == 0 ? AsBytes(GetDescription().movie_header()) : ByteSpan());
+                                     is_first_unit ? AsBytes(GetDescription().movie_header()) : ByteSpan());
     frames_.erase(frames_.begin(), end);
     return data;
   }
 
   Result<Summary> FinishReading() override {
-    hash_thread_.join();
-    if (!source_sha256_) return ForwardError(source_sha256_);
     if (const size_t count = queues_.front().unhidden_frame_count(); count > 0) {
       selection_.warnings.push_back(
           fmt::format("{} video frames that the source hides at its cuts are kept and shown for an instant, because "
@@ -94,9 +88,7 @@ class RemuxContainer : public Container {
       std::ranges::move(input.subtitle_reader.TakeTracks(), std::back_inserter(subtitles));
     }
     for (CueList& list : subtitles) list.ShiftCues(time_shift_);
-    return Summary{{.source_sha256 = *source_sha256_,
-                    .init_segment = GetDescription().movie_header(),
-                    .warnings = selection_.warnings},
+    return Summary{{.init_segment = GetDescription().movie_header(), .warnings = selection_.warnings},
                    std::move(subtitles)};
   }
 
@@ -153,9 +145,6 @@ class RemuxContainer : public Container {
   Duration time_shift_{};                // Moves frames without timestamps to time 0.
   uint64_t end_offset_ = 0;
   uint32_t fragment_count_ = 0;
-  bool has_reached_end_ = false;
-  Result<std::string> source_sha256_;
-  std::jthread hash_thread_;
 };
 
 struct TrackOrigin {
@@ -164,13 +153,14 @@ struct TrackOrigin {
   std::optional<AacPlan> aac_plan;
 };
 
-Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, TrackSelection& selection) {
+Result<std::vector<TrackOrigin>> SelectTracks(MediaInput& media, TrackSelection& selection) {
   std::vector<std::unique_ptr<Demuxer>> demuxers;
   std::vector<HeaderTrack> tracks;
   std::map<const AVStream*, TrackOrigin> origins_by_stream;
-  for (TrackInput& input : inputs) {
+  for (TrackInput& input : media.streams) {
+    const bool needs_video = demuxers.empty() && media.main_track == MainTrack::kVideo;
     Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
-    const auto streams = demuxer ? selection.FindMainStreams(**demuxer, demuxers.empty()) : ForwardError(demuxer);
+    const auto streams = demuxer ? selection.FindMainStreams(**demuxer, needs_video) : ForwardError(demuxer);
     auto input_tracks = streams ? ReadFirstPackets(**demuxer, *streams) : ForwardError(streams);
     if (!input_tracks) return ForwardError(input_tracks);
     const Result<std::map<int, AacPlan>> aac_plans = PlanAacStreams(input, **demuxer);
@@ -195,14 +185,14 @@ Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, T
 
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& source, std::vector<TrackInput> inputs) {
+Result<std::unique_ptr<Container>> OpenRemuxContainer(MediaInput media) {
   TrackSelection selection;
-  const Result<std::vector<TrackOrigin>> origins = SelectTracks(inputs, selection);
+  const Result<std::vector<TrackOrigin>> origins = SelectTracks(media, selection);
   if (!origins) return ForwardError(origins);
   const Result<Movie> movie = Movie::Parse(AsBytes(selection.description.movie_header()));
   if (!movie) return ForwardError(movie);
   std::deque<RemuxInput> remux_inputs;
-  for (TrackInput& input : inputs) {
+  for (TrackInput& input : media.streams) {
     Result<PartReader> reader = PartReader::Open(std::move(input));
     if (!reader) return ForwardError(reader);
     remux_inputs.push_back({std::move(*reader)});
@@ -214,7 +204,7 @@ Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& source, s
     queues.emplace_back(*input.reader.first_demuxer().streams()[stream_index], movie->tracks[queues.size()].timescale,
                         aac_plan);
   }
-  return std::make_unique<RemuxContainer>(source, std::move(remux_inputs), std::move(selection), std::move(queues));
+  return std::make_unique<RemuxContainer>(std::move(remux_inputs), std::move(selection), std::move(queues));
 }
 
 }  // namespace stripecast

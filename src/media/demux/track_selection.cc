@@ -89,7 +89,10 @@ void TrackSelection::AddTrack(const AVStream& stream) {
 }
 
 Result<> TrackSelection::AddTracksAndHeader(std::vector<HeaderTrack>& tracks) {
-  if (!tracks.front().first_packet) return MakeError(ErrorCode::kInvalidArgument, "the video stream has no frames");
+  if (tracks.empty()) return MakeError(ErrorCode::kInvalidArgument, "the file has no audio stream");
+  const bool has_video = IsVideoStream(*tracks.front().stream);
+  if (!tracks.front().first_packet)
+    return MakeError(ErrorCode::kInvalidArgument, "the {} stream has no frames", has_video ? "video" : "audio");
   const AVStream* unsupported_audio = nullptr;
   // MP4 and QuickTime hold different codecs, so each track is tested together with those before it.
   for (auto track = tracks.begin() + 1; track != tracks.end();) {
@@ -105,10 +108,10 @@ Result<> TrackSelection::AddTracksAndHeader(std::vector<HeaderTrack>& tracks) {
   const std::optional<std::string> header = MuxMovieHeader(tracks);
   if (!header) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "{} is corrupt or cannot be stored in MP4; encode it again, as H.264 for example",
-                     DescribeStream(*tracks.front().stream));
+                     "{} is corrupt or cannot be stored in MP4; encode it again, as {} for example",
+                     DescribeStream(*tracks.front().stream), has_video ? "H.264" : "AAC");
   }
-  if (tracks.size() == 1 && unsupported_audio != nullptr && !is_source_stored) {
+  if (has_video && tracks.size() == 1 && unsupported_audio != nullptr && !is_source_stored) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} cannot be stored in MP4 with the video, and the title would have no sound; encode it again, "
                      "as AAC for example",

@@ -6,6 +6,9 @@
 
 namespace stripecast {
 
+// What becomes of a source that needs no remuxing.
+enum class SourceUse : uint8_t { kStoredUnchanged, kSplitIntoTracks };
+
 // The main video stream and the audio streams of a rendition, and a warning for each stream that is not among them.
 struct TrackSelection {
   // Returns the first video stream that is not cover art, unless `needs_video` is false, then the audio streams.
@@ -13,8 +16,8 @@ struct TrackSelection {
   Result<std::vector<const AVStream*>> FindMainStreams(const Demuxer& demuxer, bool needs_video = true);
   // For a file that has its own movie header. Adds a track with the id that it has there.
   void AddTrack(const AVStream& stream);
-  // `tracks` starts with the video. Removes and reports those that an MP4 file cannot hold, adds the others, and has
-  // libavformat write a movie header without edit lists for them.
+  // `tracks` starts with the main track. Removes and reports those that an MP4 file cannot hold, adds the others, and
+  // has libavformat write a movie header without edit lists for them.
   Result<> AddTracksAndHeader(std::vector<HeaderTrack>& tracks);
 
   void ReportOmission(std::string_view subject, std::string_view reason);

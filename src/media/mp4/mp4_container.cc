@@ -82,8 +82,8 @@ Result<bool> SelectMp4Tracks(const InputFile& file, const Mp4Index& index, bool 
   return SubtitleReader(**demuxer).has_tracks();
 }
 
-Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
-  TrackSelection selection{.is_source_stored = true};
+Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index, SourceUse use) {
+  TrackSelection selection{.is_source_stored = use == SourceUse::kStoredUnchanged};
   const Result<bool> has_subtitles = SelectMp4Tracks(file, index, /*needs_video=*/true, selection);
   if (!has_subtitles) return ForwardError(has_subtitles);
   return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection), *has_subtitles);

@@ -10,6 +10,6 @@ namespace stripecast {
 Result<bool> SelectMp4Tracks(const InputFile& file, const Mp4Index& index, bool needs_video, TrackSelection& selection);
 
 // Returns a container for the unchanged bytes of the fragmented MP4 `file`. `index` has no remux reason.
-Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index);
+Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index, SourceUse use);
 
 }  // namespace stripecast

@@ -249,7 +249,7 @@ class TsContainer : public Container {
 
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, Duration max_gap) {
+Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, Duration max_gap, SourceUse use) {
   const Result<Buffer> file_start = file.ReadRange(0, kFramingProbeSize);
   if (!file_start) return ForwardError(file_start);
   const std::optional<TsFraming> framing = DetectTsFraming(file_start->span());
@@ -260,7 +260,7 @@ Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, Durati
   if (const uint64_t partial_size = (file.size() - framing->first_offset) % framing->stride; partial_size != 0) {
     return MakeTruncationError(file, "last MPEG-TS packet", file.size() - partial_size + framing->stride);
   }
-  Result<TsTracks> tracks = SelectTsTracks(file, *framing);
+  Result<TsTracks> tracks = SelectTsTracks(file, *framing, use);
   if (!tracks) return ForwardError(tracks);
   return std::make_unique<TsContainer>(file, std::move(*tracks), *framing, max_gap);
 }

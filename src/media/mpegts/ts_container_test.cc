@@ -47,7 +47,7 @@ InputFile MuxPictures(std::initializer_list<int64_t> composition_offsets) {
 
 TEST(TsContainerTest, SubtractsCompositionOffsetsThatDifferByOver31Bits) {
   constexpr int64_t kSignBit = int64_t{1} << 31;  // It makes the first offset negative.
-  const auto container = OpenTsContainer(MuxPictures({kSignBit, kTsTimescale}), 10s);
+  const auto container = OpenTsContainer(MuxPictures({kSignBit, kTsTimescale}), 10s, SourceUse::kStoredUnchanged);
   ASSERT_TRUE(container) << container.error().message;
   ASSERT_TRUE((*container)->PrepareReading());
   EXPECT_EQ((*container)->ReadCutPoint().value().value().presentation_delay, 0s);

@@ -163,8 +163,8 @@ Result<TsPacket> TsPacketReader::ReadPacket() {
                    offset());
 }
 
-Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing) {
-  TsTracks result;
+Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing, SourceUse use) {
+  TsTracks result{.selection = {.is_source_stored = use == SourceUse::kStoredUnchanged}};
   if (const Result<> scanned = ScanPrograms({file, framing}, result.programs); !scanned) return ForwardError(scanned);
   Result<std::vector<ProbedStream>> streams = ProbeAllStreams(file, result.programs);
   if (!streams) return ForwardError(streams);

@@ -34,7 +34,7 @@ struct TsTracks {
   // Changes the header and the tracks of the description to the formats of `plans`, which are by track index.
   Result<> DeclareAacPlans(const std::map<int, AacPlan>& plans);
 
-  TrackSelection selection{.is_source_stored = true};
+  TrackSelection selection;
   ProgramScanner programs;
   size_t program_index = 0;
   std::vector<HeaderTrack> header_tracks;
@@ -43,6 +43,6 @@ struct TsTracks {
 
 // Reads all program maps of `file`, and selects the first video stream and the audio streams that its program has at
 // any time. Fails if the video changes its codec.
-Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing);
+Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing, SourceUse use);
 
 }  // namespace stripecast

@@ -114,6 +114,22 @@ Result<std::string> HashSubtitleInput(const TrackInput& input) {
   return file->ComputeSha256();
 }
 
+Result<std::vector<CueList>> ReadAddedSubtitles(const TrackInput& input, double frame_rate) {
+  constexpr int kMaxDenominator = 1001;
+  const Result<std::string> digest = HashSubtitleInput(input);
+  const Result<InputFile> file = digest ? ConcatenateInputs({&input, 1}) : ForwardError(digest);
+  if (!file) return ForwardError(file);
+  auto document = ParseSubtitleDocument(*file, input.label.language(), [&] {
+    AVRational rate{};
+    av_reduce(&rate.num, &rate.den, std::llround(frame_rate * kMaxDenominator), kMaxDenominator, INT_MAX);
+    return rate;
+  });
+  if (!document) return ForwardError(document);
+  for (CueList& list : document->lists) list.track.set_source_sha256(*digest);
+  LabelLists(input, document->lists);
+  return std::move(document->lists);
+}
+
 Result<std::vector<CueList>> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed,
                                                Duration file_origin) {
   const TrackInput& video = placed.input.streams.front();

@@ -14,7 +14,8 @@ Result<std::vector<PlacedInput>> PlaceSource(const std::vector<MediaInput>& rend
 
 }  // namespace
 
-TitleTimeline::TitleTimeline(std::vector<std::vector<MediaInput>> sources) : sources_(std::move(sources)) {
+TitleTimeline::TitleTimeline(std::vector<std::vector<MediaInput>> sources, std::optional<BaseTimes> base)
+    : sources_(std::move(sources)), base_(std::move(base)) {
   for (const std::vector<MediaInput>& renditions : sources_) {
     for (const MediaInput& rendition : renditions) inputs_.push_back(&rendition);
   }
@@ -49,7 +50,7 @@ std::vector<Result<TitleTimeline::Placement>> TitleTimeline::PlaceAllRenditions(
     }
   }
   for (Result<Placement>& placement : placements) {
-    if (placement) placement->video_lead += max_lead;
+    if (placement) placement->video_lead += base_ ? base_->video_lead : max_lead;
   }
   return placements;
 }

@@ -1,7 +1,6 @@
 #include "media/tracks/encrypted_container.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "media/mp4/fragment_writer.h"
 #include "media/mp4/mp4_container.h"
@@ -37,11 +36,7 @@ struct SourceTrack {
 // Merges the tracks' samples by time. Offsets are an upper bound for those of the output.
 class EncryptedContainer : public Container {
  public:
-  explicit EncryptedContainer(const InputFile& file)
-      : hash_thread_(
-            [this, file](const std::stop_token& stop_token) { source_sha256_ = file.ComputeSha256(stop_token); }) {}
-
-  Result<> AddInput(TrackInput& input) {
+  Result<> AddInput(TrackInput& input, MainTrack main_track) {
     const InputPart& part = input.parts.front();
     if (input.parts.size() > 1 || (part.window && part.window->end != Duration::max())) {
       return MakeError(ErrorCode::kInvalidArgument,
@@ -56,7 +51,8 @@ class EncryptedContainer : public Container {
                        "the title is encrypted, and the moov box holds samples; package it as fragmented MP4");
     }
     TrackSelection selection;
-    const Result<bool> has_subtitles = SelectMp4Tracks(*file, *index, /*needs_video=*/tracks_.empty(), selection);
+    const bool needs_video = tracks_.empty() && main_track == MainTrack::kVideo;
+    const Result<bool> has_subtitles = SelectMp4Tracks(*file, *index, needs_video, selection);
     if (!has_subtitles) return ForwardError(has_subtitles);
     if (*has_subtitles) selection.ReportOmission("the timed text of " + input.name, "pass it as a subtitle file");
     std::ranges::move(selection.warnings, std::back_inserter(warnings_));
@@ -64,12 +60,15 @@ class EncryptedContainer : public Container {
     header.movie = *Movie::Parse(AsBytes(header.bytes));
     for (proto::MediaTrack& track : *selection.description.mutable_tracks()) {
       if (track.sample_rate() > 0) OverrideLabel(std::exchange(input.label, {}), *track.mutable_label());
+      track.mutable_key_systems()->Add(input.key_systems.begin(), input.key_systems.end());
       if (Result<> added = AddTrack(*file, header, part.time_offset, std::move(track)); !added) return added;
     }
+    if (tracks_.empty()) return MakeError(ErrorCode::kInvalidArgument, "the file has no audio stream");
     description_.set_movie_header(MergeInitSegments(init_segments_));
     return {};
   }
 
+  bool is_remuxer() const override { return true; }
   const proto::MediaDescription& GetDescription() const override { return description_; }
   uint64_t GetEndOffset() const override { return end_offset_; }
 
@@ -112,10 +111,7 @@ class EncryptedContainer : public Container {
   }
 
   Result<Summary> FinishReading() override {
-    hash_thread_.join();
-    if (!source_sha256_) return ForwardError(source_sha256_);
-    return Summary{
-        {.source_sha256 = *source_sha256_, .init_segment = description_.movie_header(), .warnings = warnings_}};
+    return Summary{{.init_segment = description_.movie_header(), .warnings = warnings_}};
   }
 
  private:
@@ -152,8 +148,6 @@ class EncryptedContainer : public Container {
   std::deque<MergedSample> samples_;
   uint64_t end_offset_ = 0;
   uint32_t fragment_count_ = 0;
-  Result<std::string> source_sha256_;
-  std::jthread hash_thread_;
 };
 
 // Returns false also if the header cannot be read, which the readers of clear files then report.
@@ -177,10 +171,10 @@ bool IsEncrypted(const TrackInput& input) {
 
 bool HasEncryptedTrack(const std::vector<TrackInput>& inputs) { return std::ranges::any_of(inputs, IsEncrypted); }
 
-Result<std::unique_ptr<Container>> OpenEncryptedContainer(const InputFile& source, std::vector<TrackInput> inputs) {
-  auto container = std::make_unique<EncryptedContainer>(source);
-  for (TrackInput& input : inputs) {
-    if (const Result<> added = container->AddInput(input); !added)
+Result<std::unique_ptr<Container>> OpenEncryptedContainer(MediaInput media) {
+  auto container = std::make_unique<EncryptedContainer>();
+  for (TrackInput& input : media.streams) {
+    if (const Result<> added = container->AddInput(input, media.main_track); !added)
       return MakeError(added.error().code, "{}: {}", input.name, added.error().message);
   }
   return container;

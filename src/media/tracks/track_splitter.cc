@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/description_builder.h"
 #include "media/rendition_media.h"
 #include "media/tracks/track_interleaver.h"
 
@@ -34,6 +35,7 @@ class UnitWriter {
   // `description` must outlive the writer. It may gain units, but no other change.
   UnitWriter(const proto::MediaDescription& description, Movie movie) : movie_(std::move(movie)) {
     for (const proto::MediaTrack& track : description.tracks()) {
+      if (track.sample_rate() > 0 && track.sample_checksum() == 0) missing_checksums_[track.track_id()] = 0;
       const TrackPackager& packager =
           packagers_.emplace_back(track, *movie_.FindTrack(track.track_id()), kCommonVideoTimescale);
       init_segments_.push_back(MergeInitSegments({{packager.WriteInitSegment(AsBytes(description.movie_header()))}}));
@@ -52,6 +54,10 @@ class UnitWriter {
                                               : WriteTrackUnit(index, fragments));
       unit_lengths_.push_back(unit.tracks.back().size());
     }
+    for (const TrackFragment& fragment : unit_fragments) {
+      const auto checksum = missing_checksums_.find(fragment.track_id);
+      if (checksum != missing_checksums_.end()) checksum->second = ExtendSampleChecksum(checksum->second, fragment);
+    }
     return unit;
   }
 
@@ -64,6 +70,8 @@ class UnitWriter {
       output.set_format_version(kMediaDescriptionVersion);
       output.set_movie_header(init_segments_[index]);
       proto::MediaTrack& track = *output.add_tracks() = description.tracks(static_cast<int>(index));
+      if (missing_checksums_.contains(track.track_id()))
+        track.set_sample_checksum(missing_checksums_.at(track.track_id()));
       ConvertTrack(packagers_[index].timescale_change(), track);
       track.clear_byte_counts();
       for (uint64_t unit = 0, offset = 0; unit < unit_count_; ++unit) {
@@ -85,6 +93,8 @@ class UnitWriter {
   std::vector<TrackPackager> packagers_;
   std::vector<std::string> init_segments_;
   std::vector<uint32_t> unit_lengths_;  // By unit, then by track.
+  // By track id, for audio from 0.2.0 and earlier.
+  std::map<uint32_t, uint64_t> missing_checksums_;
   UnitIndex unit_count_ = 0;
 };
 
@@ -111,6 +121,9 @@ class DescribedSplitter : public TrackSplitter {
 
   const std::vector<std::string>& GetInitSegments() const override { return writer_.init_segments(); }
   SplitSummary GetSummary() override { return writer_.Summarize(source_->GetSummary(), media_->description()); }
+  Result<std::string> HashSourceFile() override { return source_->HashSourceFile(); }
+  uint64_t EstimateLength() const override { return source_->EstimateLength(); }
+  size_t EstimateTrackCount() const override { return media_->track_count(); }
 
  private:
   std::unique_ptr<UnitSource> source_;
@@ -156,6 +169,10 @@ class PredictingSplitter : public TrackSplitter {
   SplitSummary GetSummary() override {
     return second_pass_ ? second_pass_->GetSummary() : writer_->Summarize(source_->GetSummary(), media_->description());
   }
+
+  Result<std::string> HashSourceFile() override { return source_->HashSourceFile(); }
+  uint64_t EstimateLength() const override { return source_->EstimateLength(); }
+  size_t EstimateTrackCount() const override { return source_->EstimateTrackCount(); }
 
  private:
   // Returns nullopt if it was right, and otherwise the first unit of the second pass.
@@ -217,8 +234,8 @@ Result<std::unique_ptr<TrackSplitter>> TrackSplitter::OpenStoredUnits(std::uniqu
 }
 
 bool IsSameAudio(const proto::MediaDescription& first, const proto::MediaDescription& second) {
-  // Video has no checksum, nor has audio from 0.2.0 and earlier.
-  return first.tracks(0).sample_checksum() != 0 && DescribeAudio(first) == DescribeAudio(second);
+  const auto is_audio = [](const auto& description) { return description.tracks(0).sample_rate() > 0; };
+  return is_audio(first) && is_audio(second) && DescribeAudio(first) == DescribeAudio(second);
 }
 
 }  // namespace stripecast

@@ -10,7 +10,7 @@ struct SplitUnit {
   UnitIndex index = 0;
   Duration duration{};
   bool starts_on_keyframe = true;
-  std::vector<Buffer> tracks;  // The video, then the audio.
+  std::vector<Buffer> tracks;  // The video, if there is any, then the audio.
 };
 
 struct SplitSummary {
@@ -42,6 +42,11 @@ class TrackSplitter {
   [[nodiscard]] virtual const std::vector<std::string>& GetInitSegments() const = 0;
   // Valid after ReadUnit has returned nullopt.
   virtual SplitSummary GetSummary() = 0;
+
+  // As in UnitSource and FragmentSource. Call them before the first unit.
+  virtual Result<std::string> HashSourceFile() = 0;
+  [[nodiscard]] virtual uint64_t EstimateLength() const = 0;
+  [[nodiscard]] virtual size_t EstimateTrackCount() const = 0;
 };
 
 // Returns whether two of SplitSummary::tracks are audio with the same samples, times, format and label, so that a title

@@ -1,5 +1,6 @@
 #include "packaging/dash/dash_manifest.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "media/codecs/eac3_extension.h"
+#include "media/drm_systems.h"
 #include "media/mp4/sample_entry.h"
 #include "media/track_roles.h"
 #include "packaging/codec_string.h"
@@ -55,10 +57,15 @@ std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
   std::string text = fmt::format(
       "<ContentProtection schemeIdUri=\"urn:mpeg:dash:mp4protection:2011\" value=\"{}\" cenc:default_KID=\"{}\"/>\n",
       EscapeXml(protection.scheme), FormatUuid(protection.default_key_id));
-  for (const ProtectionSystem& system : ListProtectionSystems(media)) {
+  for (const ProtectionSystem& system : ListProtectionSystems(media, track)) {
+    // Older PlayReady clients read only this element.
+    const std::string playready_object =
+        system.uuid != kPlayReadyUuid ? ""
+                                      : fmt::format(R"(<mspr:pro xmlns:mspr="urn:microsoft:playready">{}</mspr:pro>)",
+                                                    absl::Base64Escape(system.data));
     text +=
-        fmt::format("<ContentProtection schemeIdUri=\"urn:uuid:{}\"><cenc:pssh>{}</cenc:pssh></ContentProtection>\n",
-                    system.uuid, system.base64_box);
+        fmt::format("<ContentProtection schemeIdUri=\"urn:uuid:{}\"><cenc:pssh>{}</cenc:pssh>{}</ContentProtection>\n",
+                    system.uuid, system.base64_box, playready_object);
   }
   return text;
 }

@@ -2,26 +2,14 @@
 
 #include <absl/strings/escaping.h>
 
+#include "media/drm_systems.h"
 #include "media/mp4/sample_entry.h"
 #include "packaging/track_attributes.h"
 
 namespace stripecast {
 namespace {
 
-constexpr std::string_view kPlayReadyUuid = "9a04f079-9840-4286-ab92-e65be0885f95";
-// Apple's registered id, and the one that some packagers use instead.
-constexpr std::string_view kFairPlayUuids[] = {"94ce86fb-07ff-4f43-adb8-93d2fa968ca2",
-                                               "29701fe4-3cc7-4a34-8c5b-ae90c7439a47"};
 constexpr std::string_view kFairPlayScheme = "skd://";
-
-// Returns the system's own data, which follows the key ids.
-std::string GetSystemData(const ProtectionSystem& system) {
-  ByteReader reader(ParseBoxes(AsBytes(system.box)).front().payload);
-  const bool has_key_ids = reader.ReadInteger(1) > 0;
-  reader.SkipBytes(3 + 16);
-  if (has_key_ids) reader.SkipBytes(size_t{16} * reader.ReadUint32());
-  return std::string(AsText(reader.ReadBytes(reader.ReadUint32())));
-}
 
 // PlayReady's header is UTF-16, and has the key id as a little-endian GUID in Base64.
 std::string EncodePlayReadyKeyId(ByteSpan key_id) {
@@ -35,9 +23,9 @@ std::string EncodePlayReadyKeyId(ByteSpan key_id) {
 }
 
 // A later tag replaces an earlier one of its format, so a system that has a box for each key needs that of `key_id`.
-std::vector<ProtectionSystem> SelectSystems(const RenditionMedia& media, ByteSpan key_id) {
+std::vector<ProtectionSystem> SelectSystems(const RenditionMedia& media, TrackIndex track, ByteSpan key_id) {
   std::vector<ProtectionSystem> systems;
-  for (ProtectionSystem& system : ListProtectionSystems(media)) {
+  for (ProtectionSystem& system : ListProtectionSystems(media, track)) {
     const auto previous = std::ranges::find(systems, system.uuid, &ProtectionSystem::uuid);
     if (previous == systems.end()) {
       systems.push_back(std::move(system));
@@ -48,10 +36,15 @@ std::vector<ProtectionSystem> SelectSystems(const RenditionMedia& media, ByteSpa
   return systems;
 }
 
-bool IsFairPlayUri(std::string_view text) {
-  return text.starts_with(kFairPlayScheme) && std::ranges::all_of(text, [](char character) {
-           return character > ' ' && character <= '~' && character != '"';
-         });
+struct KeyTag {
+  std::string key_format;
+  std::string uri;
+};
+
+// Adds a tag, or replaces that of `key_format`.
+void SetKeyTag(std::string_view key_format, std::string uri, std::vector<KeyTag>& tags) {
+  const auto tag = std::ranges::find(tags, key_format, &KeyTag::key_format);
+  (tag == tags.end() ? tags.emplace_back() : *tag) = {std::string(key_format), std::move(uri)};
 }
 
 }  // namespace
@@ -59,12 +52,7 @@ bool IsFairPlayUri(std::string_view text) {
 std::string FormatKeyTags(const RenditionMedia& media, TrackIndex track) {
   const TrackProtection protection = GetProtection(media.GetMovieTrack(track));
   if (protection.scheme.empty()) return "";
-  const auto format_tag = [&](std::string_view uri, std::string_view key_format) {
-    return fmt::format("#EXT-X-KEY:METHOD={},URI=\"{}\",KEYID=0x{:02X},KEYFORMAT=\"{}\",KEYFORMATVERSIONS=\"1\"\n",
-                       protection.scheme == "cbcs" ? "SAMPLE-AES" : "SAMPLE-AES-CTR", uri,
-                       fmt::join(protection.default_key_id, ""), key_format);
-  };
-  std::vector<ProtectionSystem> systems = SelectSystems(media, protection.default_key_id);
+  std::vector<ProtectionSystem> systems = SelectSystems(media, track, protection.default_key_id);
   const ProtectionSystem common_system = MakeCommonProtectionSystem(protection.default_key_id);
   // FairPlay needs no `pssh` box, so any `cbcs` track may have it. A title with only the common system is for ClearKey,
   // and hls.js would no longer try that if the playlist named another system.
@@ -73,19 +61,27 @@ std::string FormatKeyTags(const RenditionMedia& media, TrackIndex track) {
   // A playlist without a tag would declare that its segments are not encrypted.
   if (systems.empty()) systems.push_back(common_system);
   std::string fairplay_uri = fmt::format("{}{:02x}", kFairPlayScheme, fmt::join(protection.default_key_id, ""));
-  std::string text;
+  std::vector<KeyTag> tags;
   for (const ProtectionSystem& system : systems) {
-    const std::string data = GetSystemData(system);
     if (system.uuid == kPlayReadyUuid) {
-      text +=
-          format_tag("data:text/plain;charset=UTF-16;base64," + absl::Base64Escape(data), "com.microsoft.playready");
+      SetKeyTag(kPlayReadyKeyFormat, "data:text/plain;charset=UTF-16;base64," + absl::Base64Escape(system.data), tags);
     } else if (may_have_fairplay && std::ranges::count(kFairPlayUuids, system.uuid) > 0) {
-      if (IsFairPlayUri(data)) fairplay_uri = data;
+      if (system.data.starts_with(kFairPlayScheme) && IsPlaylistUri(system.data)) fairplay_uri = system.data;
     } else {
-      text += format_tag("data:text/plain;base64," + system.base64_box, "urn:uuid:" + system.uuid);
+      SetKeyTag("urn:uuid:" + system.uuid, "data:text/plain;base64," + system.base64_box, tags);
     }
   }
-  return may_have_fairplay ? text + format_tag(fairplay_uri, "com.apple.streamingkeydelivery") : text;
+  if (may_have_fairplay) SetKeyTag(kFairPlayKeyFormat, fairplay_uri, tags);
+  for (const proto::KeySystem& system : media.GetTrack(track).key_systems()) {
+    if (!system.hls_uri().empty()) SetKeyTag(system.hls_key_format(), system.hls_uri(), tags);
+  }
+  std::string text;
+  for (const auto& [key_format, uri] : tags) {
+    text += fmt::format("#EXT-X-KEY:METHOD={},URI=\"{}\",KEYID=0x{:02X},KEYFORMAT=\"{}\",KEYFORMATVERSIONS=\"1\"\n",
+                        protection.scheme == "cbcs" ? "SAMPLE-AES" : "SAMPLE-AES-CTR", uri,
+                        fmt::join(protection.default_key_id, ""), key_format);
+  }
+  return text;
 }
 
 }  // namespace stripecast

@@ -44,7 +44,7 @@ def test_damaged_backup_is_refused(cluster: LocalCluster, tmp_path: Path) -> Non
         assert_refused(cluster, backup, "truncated")
         backup.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :])
         assert_refused(cluster, backup, "corrupt")
-    backup.write_bytes(content.replace(b"backup 1", b"backup 2", 1))
+    backup.write_bytes(b"stripecast backup 3" + content[len("stripecast backup 3") :])
     assert_refused(cluster, backup, "upgrade")
     assert cluster.list_title_names() == []
 

@@ -30,9 +30,9 @@ SourceFiles::SourceFiles(const GeneratedTitle& title) : name_(title.GetName()) {
 }
 
 IngestRequest SourceFiles::CreateIngestRequest() const {
-  const PlannedTitle title = PlanIngest(paths_, name_).titles.front();
+  const PlannedTitle title = PlanIngest(paths_, name_, TitleLayout::kInterleaved).titles.front();
   GetValueOrThrow(title.validity);
-  return {.name = title.name, .renditions = title.renditions};
+  return title.MakeRequest();
 }
 
 }  // namespace stripecast

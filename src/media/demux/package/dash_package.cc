@@ -7,6 +7,7 @@
 
 #include "base/quote.h"
 #include "media/demux/package/dash_segments.h"
+#include "media/demux/package/key_systems.h"
 #include "media/track_roles.h"
 
 namespace stripecast {
@@ -133,7 +134,8 @@ void ReadAdaptationSet(const XmlElement& set, const XmlElement& main_video, cons
           type == "video" ? proto::TrackLabel()
                           : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set),
           /*is_packaged=*/true,
-          ParseCaptionLabels(set)},
+          ParseCaptionLabels(set),
+          ParseContentProtection(child, set)},
          builder.ParseInteger(element.GetAttribute("bandwidth", "0")),
          element.GetAttribute("codecs") + " " +
              element.MergeChildren("AudioChannelConfiguration").GetAttribute("value")});

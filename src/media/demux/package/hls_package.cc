@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/quote.h"
+#include "media/demux/package/key_systems.h"
 #include "media/demux/package/package_builder.h"
 #include "media/demux/part_demuxer.h"
 #include "media/demux/track_selection.h"
@@ -180,6 +181,31 @@ class HlsReader {
             builder_.ParseInteger(fields.first)};
   }
 
+  // Returns whether the following segments are encrypted.
+  bool ReadKeyTag(Attributes tag, TrackInput& input) {
+    if (tag["METHOD"] == "NONE") return false;
+    if (tag["METHOD"] != "SAMPLE-AES" && tag["METHOD"] != "SAMPLE-AES-CTR") {
+      builder_.Fail(
+          "{} has encrypted segments with the method {}, which cannot be divided without the key; package it as MP4 "
+          "with cenc or cbcs, or ingest the clear source",
+          input.name, QuoteText(tag["METHOD"]));
+      return true;
+    }
+    const std::string& key_format = tag.try_emplace("KEYFORMAT", "identity").first->second;
+    const auto system = ParseKeyTag(key_format, tag["URI"]);
+    if (system && !*system) return true;
+    const auto first = std::ranges::find(input.key_systems, key_format, &proto::KeySystem::hls_key_format);
+    if (system && first == input.key_systems.end()) {
+      input.key_systems.push_back(**system);
+    } else if ((!system || first->hls_uri() != tag["URI"]) && reported_key_tags_.insert(input.name).second) {
+      builder_.package().warnings.push_back(fmt::format(
+          "an EXT-X-KEY tag of {} with the format {} is left out: {}", input.name, QuoteText(key_format),
+          system ? "a playlist has only the first key of each format, so HLS players cannot follow a key rotation"
+                 : system.error().message));
+    }
+    return true;
+  }
+
   TrackInput ReadMediaPlaylist(const std::string& uri, const std::string& text) {
     TrackInput input{.name = uri.empty() ? "the playlist" : uri, .is_packaged = true};
     std::vector<std::vector<FileRange>> part_ranges;
@@ -189,20 +215,30 @@ class HlsReader {
     Duration time{};
     Duration duration{};
     bool starts_part = true;
+    bool has_discontinuity = false;
+    bool is_encrypted = false;
+    bool was_encrypted = false;  // The previous segment.
     for (const auto& [name, value] : SplitLines(text)) {
       if (builder_.is_full()) break;
       if (name == "#EXTINF") duration = builder_.ParseSeconds(value.substr(0, value.find(',')));
       if (name == "#EXT-X-BYTERANGE") byte_range = value;
-      if (name == "#EXT-X-DISCONTINUITY") starts_part = true;
-      if (name == "#EXT-X-KEY" && ParseAttributes(value)["METHOD"] != "NONE") {
-        builder_.Fail("{} has encrypted segments; ingest the clear source", input.name);
-      }
+      if (name == "#EXT-X-DISCONTINUITY") has_discontinuity = true;
+      if (name == "#EXT-X-KEY") is_encrypted = ReadKeyTag(ParseAttributes(value), input);
       if (name == "#EXT-X-MAP") {
         Attributes map = ParseAttributes(value);
         const std::vector<FileRange> new_header = {AddRange(ResolveUri(uri, map["URI"]), map["BYTERANGE"], 0)};
         starts_part |= std::exchange(header, new_header) != new_header;
       }
       if (!name.empty()) continue;
+      if (is_encrypted && header.empty()) {
+        builder_.Fail(
+            "{} has encrypted segments that are not fragmented MP4; package it as MP4 with cenc or cbcs, or ingest the "
+            "clear source",
+            input.name);
+      }
+      // Packagers mark the end of a clear lead as a discontinuity, although its timestamps continue.
+      const bool ends_clear_lead = !std::exchange(was_encrypted, is_encrypted) && is_encrypted;
+      starts_part |= std::exchange(has_discontinuity, false) && !ends_clear_lead;
       if (std::exchange(starts_part, false)) {
         input.parts.push_back({.start_time = time});
         part_ranges.push_back(header);
@@ -228,6 +264,7 @@ class HlsReader {
 
   PackageBuilder& builder_;
   std::set<std::string> unused_uris_;
+  std::set<std::string> reported_key_tags_;      // By the name of the playlist.
   std::map<std::string, TrackInput> playlists_;  // By URI.
 };
 
