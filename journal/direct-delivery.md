@@ -1,6 +1,6 @@
 # Nodes serve units over HTTPS
 
-Status: a node answers the [unit request](playback-credential.md#the-unit-request) for stored units when `unit_listen` is set. No player uses it yet.
+Status: built. Nodes answer the [unit request](playback-credential.md#the-unit-request) for stored tracks, packaged tracks and stored units.
 The interface is in [docs/unit-requests.md](../docs/unit-requests.md).
 
 ## Problem
@@ -34,12 +34,44 @@ A slice is a reference into the verified buffer, and goes to `Connection::WriteB
   | 5 × 1 | 23, 0 | 26, 17 |
   | 4 × 4 | 15, 3 | 30, 29 |
 
-  The rest comes from the burst that `StreamBudgets` grants to pushes too: reserved units that fill over a second of one node's link pause admission. That takes about 30 such streams of 4 Mbit/s on a link
-  of 1 Gbit/s (computed). The floor's cost is that a loader's failover overtakes only the units that were released in the last second.
+  The rest came from the burst that `StreamBudgets` grants to pushes too: reserved units that fill over a second of one node's link pause admission. [Following playheads](#following-playheads) removed it. The floor's cost is that a loader's failover overtakes only the units that were released in the last second.
 - **A start omits the deadline,** and gets the class and the budget of a seek. A deadline beyond the 6 s buffer is a prefetch, so filling a long buffer does not spend the reservation.
 - **A node that does not hold the unit needs `avoid` to name the holder,** so that a wrong map cannot silently cost a chain for each unit. Any node reconstructs, but only the planned sender within the reservation.
 - **Only the holder answers `data_loss`.** The design had an alternate agree, but a failed chain cannot tell a lost stripe from a slot that is rebuilding.
 - **A request counts against the stream's limit until the socket has its last byte.** Otherwise each unread range would pin a whole unit.
+
+- **A connection's expected rate is learned.** A library viewer reports its downlink. Without that, a node expected its own link rate, so every home downlink counted as late, and the node would have probed its peers
+  and throttled each response's start for ever. Loopback tests cannot show that; I found it by reading. The faster of the connection's last two busy responses is now the expected rate.
+- **A head-end downgrades a ticket when it signs it,** if a node lacks a `public_url`. The stored record keeps `DIRECT`, so a renewal gets it once the URL exists. The catalog does not state a container, so a gateway decides for MPEG-TS.
+
+## Tracks
+
+A ticket names one replica of its copy, and a request names a track id. `TrackDirectory` indexes the markers by title and seed, and rebuilds that index only on a miss after a change. Replica ids in the ticket would add 11 characters to each URL for each track.
+
+A packaged track's length is known only after its read, so its range is resolved then, and `HEAD` reads it. The node copies the packaged unit once, since only titles that are not converted need that.
+The shared code (`unit_packaging.h`) is in two object files, so that a node links no libavcodec: 35 shared libraries instead of a gateway's 128. Packaged audio is charged half a unit. Its true share of the link, about 3%, would let a
+stream have thirty times its reads and chains; a whole unit would take all of the budget after a failure.
+
+## Following playheads
+
+The forecast, the start pacer and the reconstruction cache need each stream's playhead at every node, but a node gets one request of a stream in about 16 s.
+
+| Option | Result |
+|---|---|
+| Forward each request to the peers | Exact, but seven more messages for each unit |
+| Take the players' reports from gateways | They reach only a quorum, and a player need not send them |
+| Extrapolate from the last request for 40 s (chosen) | A deadline states when its unit plays, and so the phase. A node learns of a seek up to 30 s late, but a crowd that seeks to one position asks one node, which is the one that must know |
+
+A node cannot delay a crowd's first responses, because a loader takes silence for a failure. It sends `StartPacer`'s delay in a header instead. `CrowdDetector`, which makes gateways prefetch, is no use to a player with a 6 s buffer.
+
+The estimate also tells playback from a loop. A request that does not continue it is a *jump*. A stream gets three at a node and then one in 10 s, and further ones get only spare capacity. Refusals of 60 admissions, in the setup above:
+
+| Streams × requests | Only the floor of 3 s | A bucket for jumps, with spaced deadlines | Jumps without a deadline spaced too |
+|---|---|---|---|
+| 4 × 1, 5 × 1, 4 × 4 | 7, 17, 29 | 0, 0, 0 | 0, 0, 0 |
+| 4 × 4 without deadlines | not run | 5 | 0 |
+
+Streams that jump together still cost what the same number of honest seeks would. The rule does not apply to gateways, whose deadlines are estimates.
 
 ## Cost
 
@@ -57,12 +89,8 @@ TCP. I expected TLS 1.2 to cost much more, since OpenSSL encrypts it. It does no
 
 ## What remains
 
-- `public_url` for each node, in the group's configuration and in `status`, and an address that `cluster up` reserves. Tests read the port from the node's log.
-- The recipe for public certificates in `docs/deployment.md`.
-- Packaged tracks: `TRACK` is only a rendition.
-- `Ticket.delivery`. Until then, a ticket with `has_prefix_xor` may request units although it has reserved less than their reconstructions cost, and a superseded ticket keeps its earlier admission time.
-- Requesting streams are missing from `subscription_count`, the excess forecast, the crowd detector and the readers of `ReconstructionCache`, and have no phase for admission. They have no metrics of their own.
+- A gateway that resumes a library viewer's stream keeps its reservation, although that assumed prefix XOR. A loader's resume is priced again.
 - A node cannot probe an HTTP client. If eight connections stall while it has no other viewer, it takes itself for partitioned for 3 s.
 - TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
 - A node is silent while it loads a manifest or defers a request, where a subscription gets notices. A loader's silence timeout must allow for that.
-- The limit of 200,000 connections has not been run.
+- One node has kept 30,000 connections in the simulator. The limit of 200,000 has not been run.

@@ -131,6 +131,9 @@ One `moof` for video and audio, as today, was rejected: it would freeze the frag
 title, `TRACK_ID` is `RENDITION.TRACK.PACKAGING_VERSION`, where the version also states the timescale. A DASH `SegmentTemplate` can state only a number or a time, so the MPD uses
 `t$Time$.m4s`, the segment that starts at that time. A `SegmentList` would name ranges, but take 60 bytes for each segment of each track.
 
+A playlist under the old name keeps listing numbers, so that a client which joins that directory and a listed name still works. To the playlist writers, a stored track is a `Rendition` with one track. Renditions
+that bring their own encodes of one language would list it several times, so the audio of the exports is united as for an interleaved title, from the lowest bitrate up. An added track is always listed.
+
 ## DRM
 
 Each track keeps its own `pssh` boxes, `tenc` and both sample entries of a clear lead, so several keys need nothing more. What only the manifest states, such as
