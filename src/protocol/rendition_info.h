@@ -1,6 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "base/time.h"
+#include "erasure/erasure_scheme.h"
 #include "erasure/replica_size.h"
 #include "protocol/catalog.pb.h"
 
@@ -15,6 +19,23 @@ inline uint64_t GetStoredBytes(const proto::RenditionInfo& rendition, uint32_t m
   const std::span layer_bytes(rendition.mirror_layer_bytes().data(), rendition.mirror_layer_bytes_size());
   return rendition.data_bytes() + rendition.parity_bytes() +
          SumMirrorBytes(layer_bytes, rendition.parity_bytes(), mirror_level);
+}
+
+// The same for a replica with `scheme`. `rendition` has the sizes in the layout of its ingest, so for another layout
+// the result is an estimate.
+inline uint64_t GetStoredBytes(const proto::RenditionInfo& rendition, uint32_t mirror_level, ErasureScheme scheme) {
+  const auto& layer_bytes = rendition.mirror_layer_bytes();
+  const uint64_t data_count = std::max(scheme.data_count(), 1U);
+  if (layer_bytes.empty() || std::cmp_equal(layer_bytes.size() + 1, data_count)) {
+    const uint64_t min_parity_bytes = scheme.HasQParity() ? 2 * rendition.data_bytes() / data_count : 0;
+    return GetStoredBytes(rendition, mirror_level) + std::max(min_parity_bytes, rendition.parity_bytes()) -
+           rendition.parity_bytes();
+  }
+  // A parity is as long as the longest unit of its stripe, and a layer shows by how much that exceeds the mean.
+  const uint64_t padded_bytes =
+      std::max(rendition.data_bytes(), std::ranges::max(layer_bytes) * (layer_bytes.size() + 1));
+  const uint64_t parity_bytes = std::min(rendition.data_bytes(), padded_bytes / data_count);
+  return rendition.data_bytes() + ((scheme.parity_count() + mirror_level) * parity_bytes);
 }
 
 }  // namespace stripecast

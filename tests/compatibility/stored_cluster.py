@@ -6,6 +6,7 @@ import json
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,6 +20,9 @@ MIRROR_LEVEL = 2
 ACCOUNT = "customer-17"
 # The nodes dial their stored addresses until they learn the new ones. No test listens on this host.
 STORED_HOST = "127.83.67.1"
+
+# Fills a cluster, and returns a dataclass with what a test expects of it.
+Populate = Callable[[LocalCluster], object]
 
 
 @dataclass
@@ -107,31 +111,32 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
     )
 
 
-def store_cluster(cluster: LocalCluster, archive_path: Path) -> None:
+def store_cluster(cluster: LocalCluster, archive_path: Path, populate: Populate, flags: dict[str, int]) -> None:
     try:
-        cluster.up({"headend.catalog.max_storage_overhead": 1.8}, spares=0, gateways=0, link_mbit=1)
+        cluster.up({"headend.catalog.max_storage_overhead": 1.8}, **flags)
         cluster.down()
         for path in (cluster.directory / "config").iterdir():
             path.write_text(path.read_text().replace("127.0.0.1", STORED_HOST))
         cluster.up()
-        expected = populate_cluster(cluster)
+        expected = populate(cluster)
     finally:
         cluster.down()
     (cluster.directory / "expected.json").write_text(json.dumps(vars(expected)))
     members = ["cluster.toml", "data", "expected.json", "secrets"]
-    flags = ["--create", "--xz", "--sparse", "--sort=name", "--numeric-owner", "--owner=0", "--group=0"]
-    subprocess.run(["tar", *flags, "--file", archive_path, "--directory", cluster.directory, *members], check=True)
+    options = ["--create", "--xz", "--sparse", "--sort=name", "--numeric-owner", "--owner=0", "--group=0"]
+    subprocess.run(["tar", *options, "--file", archive_path, "--directory", cluster.directory, *members], check=True)
 
 
-def main() -> None:
+def main(populate: Populate, **flags: int) -> None:
+    """`flags` are those of `cluster up`."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("archive", type=Path, help="the .tar.xz file to create")
     archive_path = parser.parse_args().archive
     if archive_path.exists():
         parser.error(f"{archive_path} exists, and a stored cluster is never replaced")
     with tempfile.TemporaryDirectory() as directory:
-        store_cluster(LocalCluster(Path(directory, "cluster")), archive_path)
+        store_cluster(LocalCluster(Path(directory, "cluster")), archive_path, populate, flags)
 
 
 if __name__ == "__main__":
-    main()
+    main(populate_cluster, spares=0, gateways=0, link_mbit=1)

@@ -1,10 +1,8 @@
 """Saves, prepares and reads back the titles of a scenario."""
 
 import asyncio
-import json
 import math
 import time
-from typing import Any
 
 from tools.scenario.cluster import Cluster
 from tools.scenario.load_tool import LoadTool
@@ -68,12 +66,7 @@ class ScenarioLibrary:
         return [outcome.error for outcome in outcomes if outcome.error]
 
     def _prepare_title(self, name: str) -> None:
-        """A preparation takes an audience and no replica count, so this raises the audience until the count holds."""
-
-        def prepare_for(viewer_count: int) -> dict[str, Any]:
-            output = self._cluster.run_cli("titles", "prepare", name, f"--viewers={viewer_count}", "--json")
-            return dict(json.loads(output))
-
-        preparation = prepare_for(self._scenario.prepared_viewer_count or 1)
-        while len(preparation["groups"]) < self._scenario.replica_count:
-            preparation = prepare_for(preparation["capacity_viewers"] + 1)
+        goals = [f"--replicas={self._scenario.replica_count}"]
+        if self._scenario.prepared_viewer_count:
+            goals.append(f"--viewers={self._scenario.prepared_viewer_count}")
+        self._cluster.run_cli("titles", "prepare", name, *goals)

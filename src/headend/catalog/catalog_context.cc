@@ -1,6 +1,7 @@
 #include "headend/catalog/catalog_context.h"
 
 #include <bit>
+#include <ranges>
 #include <set>
 
 #include "base/hash.h"
@@ -71,7 +72,7 @@ Result<> CatalogContext::CheckGroupIsEmpty(GroupIndex group) const {
   const size_t replica_count = store.index().GetGroupContents(group).replicas.size();
   if (replica_count == 0) return {};
   return MakeError(ErrorCode::kFailedPrecondition,
-                   "group {} still holds {} replicas; each leaves when a healthy group of the same size has a copy "
+                   "group {} still holds {} replicas; each leaves when a healthy group has a copy "
                    "and its streams have ended",
                    group, replica_count);
 }
@@ -87,25 +88,35 @@ bool CatalogContext::IsIntact(const proto::ReplicaRecord& replica) const {
 
 ReplicaPredicate CatalogContext::GetIntactPredicate() const { return std::bind_front(&CatalogContext::IsIntact, this); }
 
+std::vector<const proto::ReplicaRecord*> CatalogContext::RankReplicas(const proto::TitleRecord& title, uint64_t version,
+                                                                      std::optional<uint32_t> part) const {
+  std::multimap<std::tuple<bool, bool, int, double>, const proto::ReplicaRecord*> ranked_replicas;
+  for (const auto& replica : title.replicas()) {
+    if (replica.version() != version || !IsPublished(replica) || (part && GetPartIndex(replica) != *part)) continue;
+    const GroupView* group = cluster.FindGroup(replica.info().group());
+    if (group == nullptr) continue;
+    ranked_replicas.emplace(std::tuple(!IsIntact(replica), IsRetiring(replica), std::popcount(group->GetFaultySlots()),
+                                       group->admission.utilization()),
+                            &replica);
+  }
+  const auto replicas = std::views::values(ranked_replicas);
+  return {replicas.begin(), replicas.end()};
+}
+
+proto::ReplicaLocation CatalogContext::LocateReplica(const proto::ReplicaRecord& replica) const {
+  proto::ReplicaLocation location;
+  *location.mutable_replica() = replica.info();
+  *location.mutable_group() = cluster.FindGroup(replica.info().group())->config;
+  location.set_is_damaged(!IsIntact(replica));
+  location.set_is_retiring(IsRetiring(replica));
+  return location;
+}
+
 proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& title,
                                                    const proto::TitleInfo& version) const {
-  std::multimap<std::tuple<bool, bool, int, double>, proto::ReplicaLocation> ranked_replicas;
-  for (const auto& replica : title.replicas()) {
-    const GroupView* group = cluster.FindGroup(replica.info().group());
-    const bool is_retiring = replica.state() == proto::REPLICA_STATE_RETIRING;
-    if (group == nullptr || replica.version() != version.version() || (!IsServing(replica) && !is_retiring)) continue;
-    proto::ReplicaLocation location;
-    *location.mutable_replica() = replica.info();
-    *location.mutable_group() = group->config;
-    location.set_is_damaged(!IsIntact(replica));
-    location.set_is_retiring(is_retiring);
-    const std::tuple rank(location.is_damaged(), is_retiring, std::popcount(group->GetFaultySlots()),
-                          group->admission.utilization());
-    ranked_replicas.emplace(rank, std::move(location));
-  }
   proto::TitleLocation location;
   *location.mutable_title() = version;
-  for (auto& [rank, replica] : ranked_replicas) *location.add_replicas() = std::move(replica);
+  for (const auto* replica : RankReplicas(title, version.version())) *location.add_replicas() = LocateReplica(*replica);
   return location;
 }
 

@@ -38,8 +38,17 @@ struct CatalogContext {
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] ReplicaPredicate GetIntactPredicate() const;
-  // Returns `version` and its published replicas: intact before damaged, serving before retiring, and then those of
-  // the healthiest and idlest groups first.
+  [[nodiscard]] ReplicaId GenerateReplicaId() const { return ReplicaId{loop.GenerateRandom()}; }
+  [[nodiscard]] ReplicaIdGenerator GetReplicaIdGenerator() const {
+    return std::bind_front(&CatalogContext::GenerateReplicaId, this);
+  }
+  // Returns the published replicas of `version`, or of one part of it: intact before damaged, serving before retiring,
+  // and then those of the healthiest and idlest groups first.
+  [[nodiscard]] std::vector<const proto::ReplicaRecord*> RankReplicas(
+      const proto::TitleRecord& title, uint64_t version, std::optional<uint32_t> part = std::nullopt) const;
+  // `replica` must be a result of RankReplicas.
+  [[nodiscard]] proto::ReplicaLocation LocateReplica(const proto::ReplicaRecord& replica) const;
+  // Returns `version` with its replicas, in the order of RankReplicas.
   [[nodiscard]] proto::TitleLocation LocateVersion(const proto::TitleRecord& title,
                                                    const proto::TitleInfo& version) const;
 

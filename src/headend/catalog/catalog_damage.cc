@@ -21,7 +21,7 @@ std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& cont
                                                       const ReplicaPredicate& is_intact) {
   std::set<const proto::TitleRecord*> titles = context.store.index().incomplete_titles();
   const auto add_if_damaged = [&](const proto::TitleRecord* title) {
-    if (title != nullptr && IsTitleDamaged(*title, is_intact)) titles.insert(title);
+    if (title != nullptr && !titles.contains(title) && IsTitleDamaged(*title, is_intact)) titles.insert(title);
   };
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     if (group.awaits_reports) continue;

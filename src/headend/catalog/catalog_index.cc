@@ -1,6 +1,7 @@
 #include "headend/catalog/catalog_index.h"
 
-#include "headend/catalog/title_edits.h"
+#include "headend/catalog/copy_edits.h"
+#include "protocol/group_config.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
@@ -30,7 +31,10 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   CountBytes(entry.title, -1);
   // A renamed title is stored under its new name before its old record is replaced.
   const TitleId previous_id{entry.title.title_id()};
-  if (FindById(previous_id) == &entry.title) titles_by_id_.erase(previous_id);
+  if (FindById(previous_id) == &entry.title) {
+    titles_by_id_.erase(previous_id);
+    unsettled_titles_.erase(previous_id);
+  }
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);
     GroupContents& group = groups_[replica.info().group()];
@@ -39,7 +43,7 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
     if (FindByReplica(id) != &entry.title) continue;
     group.replicas.erase(id);
     group.damaged_replicas.erase(id);
-    titles_by_replica_.erase(id);
+    replicas_.erase(id);
     pending_replicas_.erase(id);
   }
 
@@ -58,14 +62,17 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   if (entry.title.prepared_viewer_count() != 0 && entry.title.current_version() != 0)
     prepared_names_.insert(entry.title.name());
   titles_by_id_[TitleId{entry.title.title_id()}] = &entry.title;
+  unsettled_titles_.erase(TitleId{entry.title.title_id()});
+  if (NeedsCopyChange(entry.title)) unsettled_titles_[TitleId{entry.title.title_id()}] = &entry.title;
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);
     GroupContents& group = groups_[replica.info().group()];
-    group.replicas[id] = titles_by_replica_[id] = &entry.title;
+    group.replicas[id] = &entry.title;
+    replicas_[id] = {&entry.title, &replica};
     if (replica.is_damaged()) group.damaged_replicas.insert(id);
     if (replica.pending_marker_revision() != 0)
       group.pending_marker_titles[TitleId{entry.title.title_id()}] = &entry.title;
-    if (IsPending(replica)) pending_replicas_[id] = &entry.title;
+    if (IsPending(replica)) pending_replicas_[id] = {&entry.title, &replica};
   }
   return entry.title;
 }
@@ -93,7 +100,12 @@ const proto::TitleRecord* CatalogIndex::FindByExactName(std::string_view name) c
 
 const proto::TitleRecord* CatalogIndex::FindById(TitleId id) const { return FindTitle(titles_by_id_, id); }
 
-const proto::TitleRecord* CatalogIndex::FindByReplica(ReplicaId id) const { return FindTitle(titles_by_replica_, id); }
+const proto::TitleRecord* CatalogIndex::FindByReplica(ReplicaId id) const { return FindReplica(id).title; }
+
+IndexedReplica CatalogIndex::FindReplica(ReplicaId id) const {
+  const auto replica = replicas_.find(id);
+  return replica == replicas_.end() ? IndexedReplica() : replica->second;
+}
 
 const GroupContents& CatalogIndex::GetGroupContents(GroupIndex group) const {
   static const GroupContents kEmptyContents;
@@ -104,19 +116,24 @@ const GroupContents& CatalogIndex::GetGroupContents(GroupIndex group) const {
 void CatalogIndex::CountBytes(const proto::TitleRecord& title, int sign) {
   if (const proto::TitleInfo* version = FindCurrentVersion(title)) {
     totals_.title_count += sign;
-    for (const auto& rendition : version->renditions()) {
-      totals_.data_bytes += sign * rendition.data_bytes();
-      totals_.parity_bytes += sign * rendition.parity_bytes();
+    const size_t copy_count = title.prepared_copy_count() > 1 ? ListActiveCopies(title).size() : 1;
+    const size_t further_count = std::max<size_t>(std::min<size_t>(copy_count, title.prepared_copy_count()), 1) - 1;
+    for (const uint32_t part : ListCurrentParts(*version)) {
+      const proto::RenditionInfo& storage = GetStorageInfo(*version, part);
+      totals_.data_bytes += sign * storage.data_bytes();
+      totals_.parity_bytes += sign * storage.parity_bytes();
+      totals_.prepared_copy_bytes += sign * further_count * GetStoredBytes(storage, /*mirror_level=*/0);
     }
   }
   for (const auto& replica : title.replicas()) {
     uint64_t planned_bytes = replica.write().estimated_bytes();
     uint64_t stored_bytes = planned_bytes;
     uint64_t written_bytes = 0;
-    if (const proto::RenditionInfo* rendition = FindRendition(title, replica)) {
-      planned_bytes = GetStoredBytes(*rendition, GetPlannedMirrorLevel(replica));
-      stored_bytes = std::max(planned_bytes, GetStoredBytes(*rendition, replica.retained_mirror_level()));
-      if (IsServing(replica)) written_bytes = GetStoredBytes(*rendition, replica.info().mirror_level());
+    if (const proto::RenditionInfo* rendition = FindStorageInfo(title, replica)) {
+      const ErasureScheme scheme = GetErasureScheme(replica.info());
+      planned_bytes = GetStoredBytes(*rendition, GetPlannedMirrorLevel(replica), scheme);
+      stored_bytes = std::max(planned_bytes, GetStoredBytes(*rendition, replica.retained_mirror_level(), scheme));
+      if (IsServing(replica)) written_bytes = GetStoredBytes(*rendition, replica.info().mirror_level(), scheme);
     }
     if (!IsServing(replica) && !IsWriting(replica)) planned_bytes = 0;
     GroupContents& group = groups_[replica.info().group()];

@@ -28,6 +28,14 @@ struct CatalogTotals {
   uint64_t title_count = 0;
   uint64_t data_bytes = 0;
   uint64_t parity_bytes = 0;
+  // Of the further copies that operators have asked for, without mirror layers.
+  uint64_t prepared_copy_bytes = 0;
+};
+
+// Valid until the title's record changes.
+struct IndexedReplica {
+  const proto::TitleRecord* title = nullptr;
+  const proto::ReplicaRecord* record = nullptr;
 };
 
 // Every title record in memory, with the indexes and sums that keep lookups and periodic work independent of their
@@ -49,16 +57,21 @@ class CatalogIndex {
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const;
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId id) const;
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId id) const;
+  // Returns null pointers if there is none.
+  [[nodiscard]] IndexedReplica FindReplica(ReplicaId id) const;
   [[nodiscard]] const GroupContents& GetGroupContents(GroupIndex group) const;
 
   [[nodiscard]] const EntryMap& entries() const { return entries_; }
   [[nodiscard]] const CatalogTotals& totals() const { return totals_; }
   // The replicas for which a group's owner has other work than sending their markers.
-  [[nodiscard]] const std::map<ReplicaId, const proto::TitleRecord*>& pending_replicas() const {
-    return pending_replicas_;
+  [[nodiscard]] const std::map<ReplicaId, IndexedReplica>& pending_replicas() const { return pending_replicas_; }
+  // The titles for which NeedsCopyChange holds.
+  [[nodiscard]] const std::map<TitleId, const proto::TitleRecord*>& unsettled_titles() const {
+    return unsettled_titles_;
   }
-  // The titles whose current version has a rendition without any replica, which no group's contents show.
+  // The titles whose current version has a part without any replica, which no group's contents show.
   [[nodiscard]] const std::set<const proto::TitleRecord*>& incomplete_titles() const { return incomplete_titles_; }
+  // Of the titles with an announced audience.
   [[nodiscard]] const std::set<std::string>& prepared_names() const { return prepared_names_; }
   // The names of the titles for which DependsOnTombstone holds, by their `tombstone_group`. No set is empty.
   using NamesByGroup = std::map<std::optional<GroupIndex>, std::set<std::string>>;
@@ -72,9 +85,10 @@ class CatalogIndex {
   // The records whose names are not normalized, by their normalized names.
   std::map<std::string, std::set<std::string>> unnormalized_names_;
   absl::flat_hash_map<TitleId, const proto::TitleRecord*> titles_by_id_;
-  absl::flat_hash_map<ReplicaId, const proto::TitleRecord*> titles_by_replica_;
+  absl::flat_hash_map<ReplicaId, IndexedReplica> replicas_;
   std::map<GroupIndex, GroupContents> groups_;
-  std::map<ReplicaId, const proto::TitleRecord*> pending_replicas_;
+  std::map<ReplicaId, IndexedReplica> pending_replicas_;
+  std::map<TitleId, const proto::TitleRecord*> unsettled_titles_;
   std::set<const proto::TitleRecord*> incomplete_titles_;
   std::set<std::string> prepared_names_;
   NamesByGroup tombstone_names_;

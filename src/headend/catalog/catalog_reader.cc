@@ -11,6 +11,7 @@ namespace stripecast {
 namespace {
 
 constexpr std::string_view kRecordPrefix = "catalog/records/";
+constexpr uint32_t kStampEntryFormatVersion = 3;
 constexpr uint32_t kPageSize = 500;
 constexpr size_t kMaxConcurrentReadCount = 6;
 
@@ -54,7 +55,7 @@ Task<CatalogChanges> CatalogReader::ReadChanges(uint64_t known_sequence) {
   if (!changes.state.ParseFromString(changes.state_value) || changes.state.format_version() > kCatalogFormatVersion) {
     co_return ReportUnknownFormat(kCatalogStateKey);
   }
-  if (!changes.state_value.empty() && changes.state.format_version() < kCatalogFormatVersion)
+  if (!changes.state_value.empty() && changes.state.format_version() < kStampEntryFormatVersion)
     MigrateState(changes.state);
   changes.first_page = std::move(*page);
   co_return changes;

@@ -6,7 +6,7 @@
 
 namespace stripecast {
 
-constexpr uint32_t kCatalogFormatVersion = 3;
+constexpr uint32_t kCatalogFormatVersion = 4;
 // It sorts after every record, so one range read returns the latest changes and the state.
 constexpr const char* kCatalogStateKey = "catalog/state";
 

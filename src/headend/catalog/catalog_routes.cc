@@ -38,7 +38,7 @@ Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
   for (auto entry = entries.upper_bound(call.GetParameter("after")); entry != entries.end(); ++entry) {
     const proto::TitleInfo* version = FindCurrentVersion(entry->second.title);
     if (version == nullptr || (is_damaged_only && !IsTitleDamaged(entry->second.title, is_intact))) continue;
-    if (is_prepared_only && entry->second.title.prepared_viewer_count() == 0) continue;
+    if (is_prepared_only && !IsPrepared(entry->second.title)) continue;
     if (page.titles_size() == limit) {
       page.set_next_after(page.titles().rbegin()->name());
       break;

@@ -33,8 +33,6 @@ class CatalogServiceImpl final : public CatalogService {
         preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
     controller.view().SetDamageSource([this] { return SummarizeDamage(context_); });
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
-    context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
-        Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });
     work_timer_->StartAfter(kWorkInterval);
     monitoring_timer_->StartAfter(kMonitoringInterval);
   }
@@ -67,18 +65,10 @@ class CatalogServiceImpl final : public CatalogService {
     }
     const proto::CatalogSummary summary = SummarizeCatalog(context_);
     SetGauge("catalog_titles", "Published titles.", summary.title_count());
-    SetGauge("catalog_damaged_titles", "Titles with a rendition that has no intact replica.",
+    SetGauge("catalog_damaged_titles", "Titles with a track or rendition that has no intact replica.",
              summary.damaged_title_count());
     SetGauge("catalog_title_bytes", "Data bytes of the published titles.", summary.title_bytes());
     SetGauge("catalog_stored_bytes", "Bytes of all replicas, with parity and mirror layers.", summary.stored_bytes());
-  }
-
-  [[nodiscard]] proto::DemandReport GetDemandReport() const {
-    proto::DemandReport report;
-    for (const auto& [index, group] : context_.cluster.GetGroups()) {
-      if (auto demand = context_.demand.GetGroupDemand(index)) *report.add_groups() = std::move(*demand);
-    }
-    return report;
   }
 
   void SetGauge(const std::string& name, const std::string& help, uint64_t value) const {

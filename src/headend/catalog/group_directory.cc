@@ -310,11 +310,11 @@ Result<> GroupDirectory::StartRemoval(GroupIndex index, uint64_t command) {
                        other_index);
     }
     // The group's tombstones may be the only record on any node that these replicas are withdrawn.
-    for (const auto& [id, title] : context_.store.index().pending_replicas()) {
-      const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    for (const auto& [id, pending] : context_.store.index().pending_replicas()) {
+      const proto::ReplicaRecord& replica = *pending.record;
       if (IsServing(replica) || !replica.needs_marker_quorum()) continue;
       return MakeError(ErrorCode::kUnavailable, "group {} has not stored the last change of \"{}\" yet",
-                       replica.info().group(), title->name());
+                       replica.info().group(), pending.title->name());
     }
     const auto& tombstone_names = context_.store.index().tombstone_names();
     if ((tombstone_names.contains(index) || tombstone_names.contains(std::nullopt)) &&

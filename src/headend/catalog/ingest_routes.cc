@@ -4,7 +4,12 @@
 
 #include <bit>
 
+#include "base/hash.h"
+#include "headend/catalog/ingest_edits.h"
+#include "headend/catalog/part_validation.h"
 #include "headend/catalog/refresh.pb.h"
+#include "headend/catalog/title_copy.h"
+#include "headend/catalog/track_edits.h"
 #include "headend/cluster/command_order.h"
 #include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
@@ -36,6 +41,30 @@ bool IsBeingRemoved(const CatalogContext& context, GroupIndex group) {
   return entry != nullptr && entry->is_removed();
 }
 
+// Returns the seed of each group's copy that serves the current revision.
+std::map<GroupIndex, uint64_t> ListCurrentSeeds(const proto::TitleRecord& title) {
+  std::map<GroupIndex, uint64_t> seeds;
+  const PartSet stored_parts = GetStoredParts(title);
+  for (const TitleCopy& copy : ListActiveCopies(title)) {
+    if (copy.GetParts(IsServing) == stored_parts) seeds[copy.group] = copy.seed;
+  }
+  return seeds;
+}
+
+// Turns `request` into one that repairs the current version, which its earlier attempt has published, if necessary.
+void ConvertToRepair(const proto::TitleInfo& current, proto::BeginIngestRequest& request) {
+  request.clear_replace();
+  request.clear_base_version();
+  request.clear_source_sha256s();
+  for (const auto& rendition : current.renditions()) request.add_source_sha256s(rendition.source_sha256());
+}
+
+Result<Json> ReportExistingTitle(const proto::TitleRecord& title) {
+  proto::IngestGrant grant;
+  *grant.mutable_existing_title() = *FindCurrentVersion(title);
+  return ConvertMessageToJson(grant);
+}
+
 Result<Json> HandleRenew(const ApiCall& call, Draft& draft) {
   const auto id = GetIngestId(call);
   if (const auto renewed = id ? RenewIngest(draft.title, *id) : ForwardError(id); !renewed)
@@ -59,6 +88,10 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
   AddRoute("POST", "/ingests/{ingest_id}/renew", Role::kIngest, HandleRenew);
   AddRoute("POST", {"/ingests/{ingest_id}/publish", ListFieldNames(proto::PublishIngestRequest())}, Role::kIngest,
            std::bind_front(&IngestRoutes::HandlePublish, this));
+  AddRoute("POST", {"/ingests/{ingest_id}/replicas", ListFieldNames(proto::AddIngestReplicasRequest())}, Role::kIngest,
+           std::bind_front(&IngestRoutes::HandleAddReplicas, this));
+  AddRoute("POST", {"/track-removals", ListFieldNames(proto::RemoveTracksRequest())}, Role::kIngest,
+           std::bind_front(&IngestRoutes::HandleRemoveTracks, this));
   AddRoute("DELETE", "/ingests/{ingest_id}", Role::kIngest, HandleAbort);
   AddRoute("DELETE", {"", {}, {"version"}}, Role::kAdmin, std::bind_front(&IngestRoutes::HandleDelete, this));
   context.headend.rpc_server.AddMethod<proto::RefreshCatalogRequest>(
@@ -70,7 +103,8 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
 }
 
 void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler) {
-  const bool changes_version = endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish");
+  const bool changes_version =
+      endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish") || endpoint.pattern == "/track-removals";
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
     const auto name = std::make_shared<std::string>(call.GetParameter("name"));
@@ -101,12 +135,12 @@ Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json
   const proto::TitleRecord& title = *context_.store.index().FindByExactName(name);
   // Only a group's owner admits viewers to it. One that cannot read the change loses the group within seconds.
   std::map<std::string, std::optional<GroupIndex>> groups_by_headend;
-  if (title.current_version() != 1) {
+  if (!IsFirstPublication(title)) {
     for (const auto& headend : context_.cluster.GetLiveHeadends()) groups_by_headend[headend.rpc_address()];
   }
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const GroupView* group = context_.cluster.FindGroup(replica.info().group());
-    if (group != nullptr && IsRetiring(replica) && replica.version() != title.current_version()) {
+    if (group != nullptr && IsRetiring(replica) && !IsCurrentPart(title, replica)) {
       groups_by_headend[group->config.owner().rpc_address()] = replica.info().group();
     }
   }
@@ -191,60 +225,94 @@ Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
   return Json::object();
 }
 
+Result<> IngestRoutes::CheckIngestIsPossible(const proto::TitleRecord& title,
+                                             const proto::BeginIngestRequest& request) const {
+  if (request.base_track_revision() != 0) return CheckOrderIsKnown(title);
+  const bool may_replace = request.replace() || request.base_version() != 0;
+  Result<> result;
+  if (title.last_version() != 0 && (may_replace || !IsFirstPublication(title))) result = CheckOrderIsKnown(title);
+  if (result && (may_replace || title.current_version() == 0)) result = CheckWithdrawalIsPossible(title);
+  if (result && title.current_version() == 0) result = CheckNameIsUnused(title);
+  return result;
+}
+
 Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
+  proto::TitleRecord& title = draft.title;
   proto::BeginIngestRequest request;
   if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
   if (const auto valid = ValidateIngestRequest(request); !valid) return ForwardError(valid);
-  uint64_t repaired_version = 0;
-  if (request.has_retried_publish()) {
-    const auto is_published = ResolveRetriedPublish(draft.title, request.retried_publish());
-    if (!is_published) return ForwardError(is_published);
-    if (*is_published) {
-      repaired_version = draft.title.current_version();
-      request.set_replace(false);
-      request.clear_source_sha256s();
-      for (const auto& rendition : FindCurrentVersion(draft.title)->renditions()) {
-        request.add_source_sha256s(rendition.source_sha256());
-      }
-    }
-  }
-  const auto is_needed = IsIngestNeeded(draft.title, request, context_.GetIntactPredicate());
+  const bool adds_tracks = request.base_track_revision() != 0;
+  const auto is_published = request.has_retried_publish() ? ResolveRetriedPublish(title, request) : false;
+  if (!is_published) return ForwardError(is_published);
+  if (*is_published && adds_tracks) return ReportExistingTitle(title);
+  if (*is_published) ConvertToRepair(*FindCurrentVersion(title), request);
+  const auto is_needed = IsIngestNeeded(title, request, context_.GetIntactPredicate());
   if (!is_needed) return ForwardError(is_needed);
-  proto::IngestGrant grant;
-  if (!*is_needed) {
-    *grant.mutable_existing_title() = *FindCurrentVersion(draft.title);
-    return ConvertMessageToJson(grant);
-  }
+  if (!*is_needed) return ReportExistingTitle(title);
 
-  if (draft.title.last_version() != 0 && (request.replace() || draft.title.current_version() != 1)) {
-    if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
-  }
-  if (request.replace() || draft.title.current_version() == 0) {
-    if (const auto possible = CheckWithdrawalIsPossible(draft.title); !possible) return ForwardError(possible);
-  }
-  if (draft.title.current_version() == 0) {
-    if (const auto unused = CheckNameIsUnused(draft.title); !unused) return ForwardError(unused);
-  }
-  const auto index = ChooseGroup(request);
-  if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);
-  const proto::GroupConfig& group = *grant.mutable_group() = context_.cluster.FindGroup(*index)->config;
+  if (const auto possible = CheckIngestIsPossible(title, request); !possible) return ForwardError(possible);
+  const auto index = ChooseGroup(title, request);
+  if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", title.name(), index.error().message);
+  const proto::GroupConfig& group = context_.cluster.FindGroup(*index)->config;
   draft.conditions.push_back(MakeDrainCondition(group));
-  grant.set_ingest_id(context_.loop.GenerateRandom());
-  grant.set_name(draft.title.name());
-  grant.set_title_id(draft.title.title_id());
-  grant.set_last_version(draft.title.last_version());
-  for (uint32_t rendition = 0; rendition < request.rendition_count(); ++rendition) {
-    auto& replica = AddReplica(draft.title, ReplicaId{context_.loop.GenerateRandom()}, rendition, group);
-    replica.set_ingest_id(grant.ingest_id());
-    proto::PendingWrite& write = *replica.mutable_write();
-    write.set_may_replace(request.replace());
-    write.set_repaired_version(repaired_version);
-    write.set_estimated_bytes(
-        EstimateStoredBytes(request.estimated_bytes() / request.rendition_count(), GetErasureScheme(group)));
-    write.set_assignment_hash(HashAssignments(group));
-    *grant.add_replicas() = replica.info();
+
+  const uint32_t replica_count = request.track_count() != 0 ? request.track_count() : request.rendition_count();
+  proto::PendingWrite write;
+  write.set_may_replace(request.replace());
+  write.set_repaired_version(*is_published ? title.current_version() : 0);
+  write.set_base_version(request.base_version());
+  write.set_base_track_revision(request.base_track_revision());
+  write.set_estimated_bytes(EstimateStoredBytes(request.estimated_bytes() / replica_count, GetErasureScheme(group)));
+  write.set_assignment_hash(HashAssignments(group));
+  const uint64_t ingest_id = context_.loop.GenerateRandom();
+  const auto seeds = adds_tracks ? ListCurrentSeeds(title) : std::map<GroupIndex, uint64_t>();
+  const uint64_t track_seed = seeds.contains(*index) ? seeds.at(*index) : MixHash(ingest_id, 0);
+  for (uint32_t part = 0; part < replica_count; ++part) {
+    auto& replica = AddReplica(title, context_.GenerateReplicaId(), request.track_count() != 0 ? 0 : part, group);
+    replica.set_ingest_id(ingest_id);
+    *replica.mutable_write() = write;
+    if (request.track_count() == 0) continue;
+    replica.mutable_info()->set_track(0);
+    replica.mutable_info()->set_seed(track_seed);
   }
+  return MakeGrant(title, ingest_id);
+}
+
+Result<Json> IngestRoutes::MakeGrant(proto::TitleRecord& title, uint64_t ingest_id) const {
+  proto::IngestGrant grant;
+  grant.set_ingest_id(ingest_id);
+  grant.set_name(title.name());
+  grant.set_title_id(title.title_id());
+  grant.set_last_version(title.last_version());
+  for (const proto::ReplicaRecord* replica : ListIngestReplicas(title, ingest_id))
+    *grant.add_replicas() = replica->info();
+  const GroupIndex index = grant.replicas(0).group();
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (group == nullptr) {
+    return MakeError(ErrorCode::kFailedPrecondition, "cannot save \"{}\": group {} was removed during the ingest",
+                     title.name(), index);
+  }
+  *grant.mutable_group() = group->config;
   return ConvertMessageToJson(grant);
+}
+
+Result<Json> IngestRoutes::HandleAddReplicas(const ApiCall& call, Draft& draft) {
+  const auto id = GetIngestId(call);
+  if (!id) return ForwardError(id);
+  proto::AddIngestReplicasRequest request;
+  Result<> result = ParseMessageFromJson(call.body(), request);
+  if (result) result = AddIngestReplicas(draft.title, *id, request.replica_count(), context_.GetReplicaIdGenerator());
+  return result ? MakeGrant(draft.title, *id) : ForwardError(result);
+}
+
+Result<Json> IngestRoutes::HandleRemoveTracks(const ApiCall& call, Draft& draft) {
+  proto::RemoveTracksRequest request;
+  if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
+  if (draft.title.current_version() == 0) return context_.store.ExplainMissingTitle(draft.title.name());
+  if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
+  const auto version = RemoveTracks(draft.title, request);
+  if (!version) return ForwardError(version);
+  return ConvertMessageToJson(*version);
 }
 
 Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
@@ -267,19 +335,29 @@ Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
   const auto version = PublishIngest(draft.title, *id, request, context_.GetIntactPredicate());
   if (!version) return ForwardError(version);
   if (!possible && draft.title.current_version() != previous_version) return ForwardError(possible);
-  if (const auto known = CheckOrderIsKnown(draft.title); !known && version->version() != 1) return ForwardError(known);
+  const bool is_first = version->version() == 1 && version->track_revisions_size() <= 1;
+  if (const auto known = CheckOrderIsKnown(draft.title); !known && !is_first) return ForwardError(known);
   return ConvertMessageToJson(*version);
 }
 
-Result<GroupIndex> IngestRoutes::ChooseGroup(const proto::BeginIngestRequest& request) const {
+Result<GroupIndex> IngestRoutes::ChooseGroup(const proto::TitleRecord& title,
+                                             const proto::BeginIngestRequest& request) const {
   GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
+  // Without such a copy, or if it is draining, the tracks wait until the planner has made one.
+  if (request.base_track_revision() != 0) {
+    const auto seeds = ListCurrentSeeds(title);
+    std::erase_if(spaces, [&](const auto& entry) { return !seeds.contains(entry.first); });
+    if (std::ranges::all_of(spaces, [](const auto& entry) { return entry.second.is_draining; })) {
+      return MakeError(ErrorCode::kUnavailable, "its tracks are being moved to another group; retry after that");
+    }
+  }
   for (auto& [index, space] : spaces) {
     std::string& cause = space.refusal_cause;
     if (IsBeingRemoved(context_, index)) cause = "is being removed";
     if (cause.empty() && std::ranges::count(request.excluded_groups(), index) != 0) cause = "failed an earlier attempt";
   }
-  for (const auto& [name, title] : context_.store.uncommitted_titles()) {
-    for (const auto& replica : title.replicas()) {
+  for (const auto& [name, uncommitted] : context_.store.uncommitted_titles()) {
+    for (const auto& replica : uncommitted.replicas()) {
       const auto space = spaces.find(replica.info().group());
       if (space != spaces.end() && context_.store.FindByReplica(GetReplicaId(replica)) == nullptr) {
         space->second.AddBytes(replica.write().estimated_bytes());

@@ -5,7 +5,7 @@
 
 namespace stripecast {
 
-// The HTTP routes that change titles: ingest and deletion.
+// The HTTP routes that change titles: ingest, the removal of tracks, and deletion.
 class IngestRoutes {
  public:
   IngestRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender);
@@ -19,6 +19,8 @@ class IngestRoutes {
   // other head-ends admit no viewer to an old version.
   Task<> ReplicateChange(const std::string& name, ApiCall call, Json response);
   Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
+  Result<Json> HandleAddReplicas(const ApiCall& call, CatalogStore::Draft& draft);
+  Result<Json> HandleRemoveTracks(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandleDelete(const ApiCall& call, CatalogStore::Draft& draft);
   // Returns whether the heartbeat of the group's owner shows that it has read this state of the catalog.
@@ -29,7 +31,14 @@ class IngestRoutes {
   [[nodiscard]] Result<> CheckNameIsUnused(const proto::TitleRecord& title) const;
   // Fails if a group with a published replica of `title` could not store its withdrawal.
   [[nodiscard]] Result<> CheckWithdrawalIsPossible(const proto::TitleRecord& title) const;
-  [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::BeginIngestRequest& request) const;
+  // Fails if `request` must wait for nodes that do not answer.
+  [[nodiscard]] Result<> CheckIngestIsPossible(const proto::TitleRecord& title,
+                                               const proto::BeginIngestRequest& request) const;
+  // Added tracks go to the group of a copy that serves the current revision.
+  [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::TitleRecord& title,
+                                               const proto::BeginIngestRequest& request) const;
+  // `ingest_id` must have replicas.
+  [[nodiscard]] Result<Json> MakeGrant(proto::TitleRecord& title, uint64_t ingest_id) const;
 
   const CatalogContext& context_;
   RollbackDetector& detector_;

@@ -72,8 +72,9 @@ bool MarkerSender::NeedsConfirmation() const {
   if (!state.is_complete() || detector_.IsConfirmed(state.sequence())) return false;
   return has_unconfirmed_title_ ||
          std::ranges::any_of(context_.store.index().pending_replicas(), [this](const auto& entry) {
-           const proto::ReplicaRecord& replica = *FindReplica(*entry.second, entry.first);
-           return !IsWriting(replica) && context_.FindOwnedGroup(replica) != nullptr && !IsConfirmed(*entry.second);
+           const proto::ReplicaRecord& replica = *entry.second.record;
+           return !IsWriting(replica) && context_.FindOwnedGroup(replica) != nullptr &&
+                  !IsConfirmed(*entry.second.title);
          });
 }
 
@@ -156,7 +157,7 @@ bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord
     const bool has_failed = !is_idle && send_time->second != TimePoint::max();
     is_active |= !has_failed && !HasSlot(group.unreachable_slots | group.suspected_slots, slot);
     if (!is_idle || requests[slot].markers_size() >= kMaxMarkersPerRequest) continue;
-    // The markers of one title travel together, so that a node does not learn of only some of its renditions.
+    // The markers of one title travel together, so that a node does not learn of only some of its parts.
     for (const proto::ReplicaRecord* replica : replicas) *requests[slot].add_markers() = MakeMarker(title, *replica);
   }
   return is_active;
@@ -170,7 +171,7 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
   if (!result) co_return result;
   // A first version has a new title id and withdraws nothing, so its order among other changes does not matter.
   const Result<> confirmed = detector_.CheckQuorum();
-  if (!confirmed && (title.current_version() != 1 || title.last_version() != 1)) co_return confirmed;
+  if (!confirmed && !IsFirstPublication(title)) co_return confirmed;
   const Result<> witnessed = detector_.CheckHalfOfWitnesses();
 
   result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);

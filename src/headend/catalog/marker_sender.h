@@ -29,8 +29,8 @@ class MarkerSender {
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
   // publication or deletion of the last version, and the withdrawal of all others, would survive the loss of etcd.
   Task<> SendTitleMarkers(proto::TitleRecord title);
-  // Does the same, but succeeds only once the title's prepared_viewer_count would survive that loss too. One group with
-  // each rendition suffices, because a restore reads every group and takes the count of the latest marker.
+  // Does the same, but succeeds only once the title's preparation would survive that loss too. One group with
+  // each part suffices, because a restore reads every group and takes the count of the latest marker.
   Task<> StorePreparation(proto::TitleRecord title);
 
  private:

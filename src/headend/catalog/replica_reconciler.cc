@@ -2,48 +2,32 @@
 
 #include <spdlog/spdlog.h>
 
-#include "headend/placement/move_planner.h"
+#include "headend/catalog/ingest_edits.h"
 #include "headend/recovery/marker_evidence.h"
 #include "metadata/group_fence.h"
-#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 namespace {
 
-// A job that takes longer continues on the nodes, and its request is repeated.
-constexpr Duration kJobTimeout = 30s;
 constexpr Duration kRetryDelay = 1s;
 // Covers a viewer that has adopted a mirror level which its reservation does not show yet.
 constexpr Duration kLayerReleaseDelay = 10s;
 
 using Draft = CatalogStore::Draft;
 
-// Returns whether the retiring `replica` may hold the only readable copy of a current rendition.
+// Returns whether the retiring `replica` may hold the only readable copy of a current part.
 bool IsIndispensable(const CatalogContext& context, const proto::TitleRecord& title,
                      const proto::ReplicaRecord& replica) {
-  return replica.version() == title.current_version() &&
-         std::ranges::none_of(ListServingReplicas(title, replica.info().rendition()),
+  return IsCurrentPart(title, replica) &&
+         std::ranges::none_of(ListServingReplicas(title, GetPartIndex(replica)),
                               [&](const auto* other) { return context.IsIntact(*other); });
 }
 
-// Returns whether `replica` retires although no replica serves its rendition, as after a group was abandoned.
+// Returns whether `replica` retires although no replica serves its part, as after a group was abandoned.
 bool HasLostSuccessor(const CatalogContext& context, const proto::TitleRecord& title,
                       const proto::ReplicaRecord& replica) {
-  return replica.state() == proto::REPLICA_STATE_RETIRING && replica.version() == title.current_version() &&
-         ListServingReplicas(title, replica.info().rendition()).empty() && context.CheckComplete();
-}
-
-// The planner sees only a group's free space, but one slot's share of a replica can exceed the mean.
-void RecordRefusal(const Error& error, GroupIndex group, uint32_t mirror_level, proto::TitleRecord& title) {
-  if (error.code != ErrorCode::kResourceExhausted || title.prepared_viewer_count() == 0) return;
-  auto& refusals = *title.mutable_refused_additions();
-  const auto is_as_low = [&](const proto::RefusedAddition& other) {
-    return other.group() == group && other.mirror_level() <= mirror_level;
-  };
-  if (std::ranges::any_of(refusals, is_as_low)) return;
-  proto::RefusedAddition& refusal = *refusals.Add();
-  refusal.set_group(group);
-  refusal.set_mirror_level(mirror_level);
+  return IsRetiring(replica) && IsCurrentPart(title, replica) &&
+         ListServingReplicas(title, GetPartIndex(replica)).empty() && context.CheckComplete();
 }
 
 }  // namespace
@@ -52,10 +36,15 @@ void ReplicaReconciler::StartSteps() {
   const TimePoint now = context_.loop.Now();
   const auto& pending_replicas = context_.store.index().pending_replicas();
   std::erase_if(progress_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
-  for (const auto& [id, title] : pending_replicas) {
-    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+  copy_driver_.StartRound();
+  for (const auto& [id, pending] : pending_replicas) {
+    const auto& [title, replica] = std::tie(pending.title, *pending.record);
     const GroupView* group = context_.FindOwnedGroup(replica);
     if (group == nullptr) continue;
+    if (IsCopying(replica)) {
+      copy_driver_.StartStep(*title, *group);
+      continue;
+    }
     const decltype(Progress::phase) phase(replica.state(), replica.write().renewal_count(),
                                           replica.info().mirror_level());
     Progress& progress = progress_.try_emplace(id, phase, now, now).first->second;
@@ -77,7 +66,6 @@ void ReplicaReconciler::StartSteps() {
 
 bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                   const GroupView& group, Duration phase_age, Completion<> done) {
-  if (IsCopying(replica)) return CopyReplica(title, replica, group, std::move(done));
   if (IsWriting(replica)) {
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
@@ -123,7 +111,7 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
     current.clear_retained_mirror_level();
     if (!IsServing(current)) current.set_state(proto::REPLICA_STATE_DELETED);
   };
-  if (IsServing(replica) || replica.version() != title.current_version()) {
+  if (IsServing(replica) || !IsCurrentPart(title, replica)) {
     context_.UpdateReplica(GetReplicaId(replica), std::move(release), std::move(done));
   } else {
     checks_.AddTask(UpdateAfterCheck(CheckSuccessorIsCommitted(context_, title, replica), GetReplicaId(replica),
@@ -153,7 +141,7 @@ Task<> ReplicaReconciler::ResolveLostReplacement(proto::GroupConfig group, Repli
     draft.title.set_current_version(replica.version());
     for (proto::ReplicaRecord& other : *draft.title.mutable_replicas()) {
       if (IsRetiring(other) && other.version() == replica.version() &&
-          FindActiveReplica(draft.title, other.info().rendition(), other.info().group()) == nullptr) {
+          FindActiveReplica(draft.title, GetPartIndex(other), other.info().group()) == nullptr) {
         other.set_state(proto::REPLICA_STATE_SERVING);
       }
     }
@@ -170,57 +158,6 @@ void ReplicaReconciler::ExpireIngest(const proto::ReplicaRecord& replica, const 
   checks_.AddTask(UpdateAfterCheck(CheckReplicaIsUnpublished(context_, group.config, id), id, abort, std::move(done)));
 }
 
-bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
-                                    const GroupView& group, Completion<> done) {
-  const proto::TitleLocation location = context_.LocateVersion(title, *FindVersion(title, replica.version()));
-  std::vector<const proto::ReplicaLocation*> sources;
-  for (const proto::ReplicaLocation& candidate : location.replicas()) {
-    if (!candidate.is_damaged() && candidate.replica().rendition() == replica.info().rendition() &&
-        candidate.replica().group_size() == replica.info().group_size()) {
-      sources.push_back(&candidate);
-    }
-  }
-  auto on_copied = lifetime_.Bind([this, id = GetReplicaId(replica), assignment_hash = HashAssignments(group.config),
-                                   done = std::move(done)](const Result<>& result) mutable {
-    FinishCopy(id, assignment_hash, result, std::move(done));
-  });
-  // A faulty slot rebuilds its share when it gets the commit marker. A move would then have lowered the redundancy.
-  if (sources.empty() || (IsMove(replica) ? group.GetFaultySlots() != 0 : !group.IsReadable())) {
-    on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
-    return true;
-  }
-  const std::optional<size_t> source_index = ChooseCopySource(title, replica, sources.size());
-  if (!source_index) return false;
-
-  proto::CopyReplicaRequest request;
-  *request.mutable_replica() = replica.info();
-  request.set_manifest_sha256(FindRendition(title, replica)->manifest_sha256());
-  *request.mutable_source() = *sources[*source_index];
-  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kJobTimeout, std::move(on_copied));
-  return true;
-}
-
-void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done) {
-  if (!result && result.error().code == ErrorCode::kTimeout) return done({});
-  if (!result) spdlog::warn("cannot copy replica {}: {}", FormatId(id), result.error().message);
-  const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
-    if (!IsCopying(copy)) return;
-    if (!result) {
-      if (IsMove(copy) && result.error().code == ErrorCode::kResourceExhausted) {
-        RecordRefusedMove(copy.info().group(), context_.loop.GetWallTime(), draft.title,
-                          GetRebalanceGeneration(context_.store.state().stamp()));
-      }
-      RecordRefusal(result.error(), copy.info().group(), /*mirror_level=*/0, draft.title);
-      return copy.set_state(proto::REPLICA_STATE_DELETED);
-    }
-    if (!RequireAssignments(context_.cluster.FindGroup(copy.info().group()), assignment_hash, draft)) return;
-    copy.set_state(proto::REPLICA_STATE_SERVING);
-    auto* replaced = FindMutableReplica(draft.title, ReplicaId{copy.write().replaced_replica_id()});
-    if (replaced != nullptr && IsServing(*replaced)) replaced->set_state(proto::REPLICA_STATE_RETIRING);
-  };
-  context_.UpdateReplica(id, finish, std::move(done));
-}
-
 void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                     const GroupView& group, Completion<> done) {
   auto on_built = [this, id = GetReplicaId(replica), level = replica.target_mirror_level(),
@@ -233,7 +170,7 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
     const auto finish = [this, level, assignment_hash, result](Draft& draft, proto::ReplicaRecord& current) {
       if (current.target_mirror_level() != level) return;
       if (!result) {
-        RecordRefusal(result.error(), current.info().group(), level, draft.title);
+        RecordRefusedAddition(result.error(), current.info().group(), level, draft.title);
         return current.clear_target_mirror_level();
       }
       if (RequireAssignments(context_.cluster.FindGroup(current.info().group()), assignment_hash, draft)) {
@@ -246,7 +183,7 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
   *request.mutable_marker() = MakeMarker(title, replica);
   *request.mutable_stamp() = context_.store.state().stamp();
   request.set_faulty_slots(group.GetFaultySlots());
-  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kJobTimeout,
+  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kStorageJobTimeout,
                      lifetime_.Bind(std::move(on_built)));
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "headend/catalog/catalog_context.h"
+#include "headend/catalog/copy_driver.h"
 #include "headend/catalog/marker_sender.h"
 
 namespace stripecast {
@@ -29,8 +30,6 @@ class ReplicaReconciler {
   // Each returns false, and drops `done`, if there is nothing to do yet.
   bool StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                  Duration phase_age, Completion<> done);
-  bool CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
-                   Completion<> done);
   bool ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                        Completion<> done);
 
@@ -39,13 +38,13 @@ class ReplicaReconciler {
                           std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit, Completion<> done);
   // Makes the version of the replica `id` current again unless its group has stored the replacement.
   Task<> ResolveLostReplacement(proto::GroupConfig group, ReplicaId id, uint64_t revision, Completion<> done);
-  void FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done);
   void ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done);
   void BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                    Completion<> done);
 
   const CatalogContext& context_;
   const MarkerSender& marker_sender_;
+  CopyDriver copy_driver_{context_};
   std::map<ReplicaId, Progress> progress_;
   Lifetime lifetime_;
   TaskGroup checks_;

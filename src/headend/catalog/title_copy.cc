@@ -54,6 +54,20 @@ std::vector<TitleCopy> ListCopies(const proto::TitleRecord& title, uint64_t vers
   return copies;
 }
 
+std::vector<TitleCopy> ListActiveCopies(const proto::TitleRecord& title) {
+  std::vector<TitleCopy> copies = ListCopies(title, title.current_version());
+  std::erase_if(copies, [](const TitleCopy& copy) { return copy.GetParts(IsActive).none(); });
+  return copies;
+}
+
+PartSet GetStoredParts(const proto::TitleRecord& title) {
+  PartSet parts;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (IsServing(replica)) parts.set(GetPartIndex(replica));
+  }
+  return parts;
+}
+
 TitleCopy GetCopy(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
   TitleCopy copy{FindVersion(title, replica.version()), replica.info().group(), GetCopySeed(replica), {}};
   for (const proto::ReplicaRecord& other : title.replicas()) {

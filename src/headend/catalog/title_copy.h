@@ -13,6 +13,14 @@ struct TitleCopy {
   [[nodiscard]] const proto::ReplicaRecord* FindPart(uint32_t part) const;
   // Returns the latest revision whose tracks all have a serving replica, which new streams get; or null.
   [[nodiscard]] const proto::TrackRevision* FindServedRevision() const;
+  // Returns the parts that have a replica for which `predicate` holds.
+  [[nodiscard]] PartSet GetParts(const auto& predicate) const {
+    PartSet parts;
+    for (const proto::ReplicaRecord* replica : replicas) {
+      if (predicate(*replica)) parts.set(GetPartIndex(*replica));
+    }
+    return parts;
+  }
 
   const proto::TitleInfo* version = nullptr;
   GroupIndex group = 0;
@@ -23,6 +31,12 @@ struct TitleCopy {
 
 // Returns the copies of a published `version`, complete or not, in the order of their creation.
 std::vector<TitleCopy> ListCopies(const proto::TitleRecord& title, uint64_t version);
+
+// Returns the copies of the current version that have a replica which serves or is being copied.
+std::vector<TitleCopy> ListActiveCopies(const proto::TitleRecord& title);
+
+// Returns the parts that a complete copy has: those with a serving replica. Others were lost with their groups.
+PartSet GetStoredParts(const proto::TitleRecord& title);
 
 // Returns the copy that contains `replica`, which must belong to a published version.
 TitleCopy GetCopy(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);

@@ -1,16 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
 #include "headend/catalog/title_record.h"
-#include "protocol/catalog_api.pb.h"
 
 namespace stripecast {
 
-// The state changes of a title record, as pure functions.
-
-constexpr uint32_t kMaxRenditionCount = 16;
+// The state changes of a title record, as pure functions. See also ingest_edits.h, track_edits.h, copy_edits.h and
+// marker_merge.h.
 
 template <typename T>
 void EraseIf(google::protobuf::RepeatedPtrField<T>& field, const auto& predicate) {
@@ -23,31 +20,16 @@ uint64_t GetEpoch(uint64_t revision);
 // Returns whether every unit of a replica can be read at present.
 using ReplicaPredicate = std::function<bool(const proto::ReplicaRecord&)>;
 
-// Returns whether some rendition of the current version has no intact replica.
+using ReplicaIdGenerator = std::function<ReplicaId()>;
+
+// Returns whether some part of the current version has no intact replica.
 bool IsTitleDamaged(const proto::TitleRecord& title, const ReplicaPredicate& is_intact);
-
-Result<> ValidateIngestRequest(const proto::BeginIngestRequest& request);
-
-// Returns false if `title` is already saved, intact, from the request's sources.
-Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginIngestRequest& request,
-                            const ReplicaPredicate& is_intact);
-
-// Aborts the retried attempt, and fails if repeating it could undo another client's change. Returns true if that
-// attempt has published the current version.
-Result<bool> ResolveRetriedPublish(proto::TitleRecord& title, const proto::RetriedPublish& retry);
 
 // Appends a replica in the state WRITING.
 proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32_t rendition,
                                  const proto::GroupConfig& group);
 
-// Returns the version that holds the ingest's content: a new one, or the current one if the ingest repaired or
-// duplicated it. A repeated call changes nothing.
-Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t ingest_id,
-                                       const proto::PublishIngestRequest& request, const ReplicaPredicate& is_intact);
-Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id);
-void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id);
-
-// Returns whether a write quorum has the commit marker of a serving replica, for each rendition that has one. It
+// Returns whether a write quorum has the commit marker of a serving replica, for each part that has one. It
 // is false while IsReinstatementPending holds.
 bool IsCurrentVersionDurable(const proto::TitleRecord& title);
 // Returns whether a group with a replica of a replaced or deleted version may not know that. After a loss of etcd, it
@@ -65,14 +47,12 @@ Result<> CheckCurrentVersionIsKnown(const proto::TitleRecord& title);
 void AddTombstone(proto::TitleRecord& title, ReplicaId id, const proto::GroupConfig& group);
 
 void EraseReplica(proto::TitleRecord& title, ReplicaId id);
+void ClearPreparation(proto::TitleRecord& title);
 proto::TitleRecord RenameTitle(proto::TitleRecord title, const std::string& name);
 
-// Merges the newest marker of each of several replicas of `title`. The resulting current version does not depend on the
-// order in which groups are merged.
-void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers);
-
-// Completes any edit of `previous` into `title`: retires the replicas of superseded versions, raises the revision and
-// flags the markers that changed. Returns false if the edit changed nothing. `epoch` is that of the catalog.
+// Completes any edit of `previous` into `title`: retires the replicas of superseded versions and removed tracks, raises
+// the revision and flags the markers that changed. Returns false if the edit changed nothing. `epoch` is that of the
+// catalog.
 bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, uint64_t epoch = 0);
 
 }  // namespace stripecast

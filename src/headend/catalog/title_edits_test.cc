@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "headend/catalog/marker_merge.h"
 #include "headend/catalog/test_titles.h"
 
 namespace stripecast {
@@ -96,21 +97,22 @@ TEST(TitleEditsTest, RepeatedPublishHasNoEffectAfterItsReplicaIsErased) {
 
 TEST(TitleEditsTest, RetryAfterAPublishRequestUndoesNoLaterVersion) {
   EditedTitle title;
-  proto::RetriedPublish retry;
+  proto::BeginIngestRequest request;
+  proto::RetriedPublish& retry = *request.mutable_retried_publish();
   retry.set_ingest_id(1);
   retry.add_manifest_sha256s(std::string(64, 'a'));
   title.BeginIngest(1);
-  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry).value());
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, request).value());
   EXPECT_FALSE(title.PublishContent(1, 'a'));
 
   ASSERT_TRUE(title.IngestContent(2, 'a'));
-  EXPECT_TRUE(ResolveRetriedPublish(title.record, retry).value());
+  EXPECT_TRUE(ResolveRetriedPublish(title.record, request).value());
   BeginTestIngest(title.record, 3).mutable_write()->set_repaired_version(1);
   title.record.clear_current_version();
-  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry));
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, request));
   EXPECT_FALSE(title.PublishContent(3, 'a'));
   ASSERT_TRUE(title.IngestContent(4, 'b'));
-  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry));
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, request));
 }
 
 TEST(TitleEditsTest, RepairWithOtherContentMustNameTheVersionThatItSupersedes) {

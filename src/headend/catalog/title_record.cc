@@ -3,6 +3,31 @@
 #include <algorithm>
 
 namespace stripecast {
+namespace {
+
+// All markers of a copy together have all of `version`. If each had, their size would be quadratic in the tracks.
+void AddMarkerTracks(const proto::TitleInfo& version, uint32_t own_track, proto::TitleInfo& info) {
+  info.set_first_version(version.first_version());
+  *info.mutable_track_revisions() = version.track_revisions();
+  for (const proto::TrackInfo& track : version.tracks()) {
+    if (std::cmp_equal(info.tracks_size(), own_track)) {
+      *info.add_tracks() = track;
+      continue;
+    }
+    proto::TrackInfo& stub = *info.add_tracks();
+    stub.set_track_id(track.track_id());
+    stub.set_kind(track.kind());
+  }
+  for (const proto::RenditionInfo& rendition : version.renditions()) {
+    if (rendition.export_tracks(0) == own_track) {
+      *info.add_renditions() = rendition;
+    } else {
+      *info.add_renditions()->mutable_export_tracks() = rendition.export_tracks();
+    }
+  }
+}
+
+}  // namespace
 
 const proto::TitleInfo* FindVersion(const proto::TitleRecord& title, uint64_t version) {
   for (const auto& info : title.versions()) {
@@ -29,17 +54,33 @@ proto::ReplicaRecord* FindMutableReplica(proto::TitleRecord& title, ReplicaId id
   return nullptr;
 }
 
-const proto::RenditionInfo* FindRendition(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+const proto::RenditionInfo* FindStorageInfo(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
   const proto::TitleInfo* version = FindVersion(title, replica.version());
   return version == nullptr ? nullptr : &GetStorageInfo(*version, replica.info());
 }
 
-const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, uint32_t rendition, GroupIndex group) {
+const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, uint32_t part, GroupIndex group) {
   for (const auto& replica : title.replicas()) {
-    const bool is_active = IsServing(replica) || IsCopying(replica);
-    if (is_active && replica.info().rendition() == rendition && replica.info().group() == group) return &replica;
+    if (IsActive(replica) && GetPartIndex(replica) == part && replica.info().group() == group) return &replica;
   }
   return nullptr;
+}
+
+PartSet GetCurrentParts(const proto::TitleRecord& title) {
+  PartSet parts;
+  if (const proto::TitleInfo* version = FindCurrentVersion(title)) {
+    for (const uint32_t part : ListCurrentParts(*version)) parts.set(part);
+  }
+  return parts;
+}
+
+bool IsCurrentPart(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  return replica.version() == title.current_version() && GetCurrentParts(title).test(GetPartIndex(replica));
+}
+
+bool IsFirstPublication(const proto::TitleRecord& title) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  return version != nullptr && title.last_version() == 1 && version->track_revisions_size() <= 1;
 }
 
 void NormalizeCurrentVersion(proto::TitleRecord& title) {
@@ -59,34 +100,45 @@ bool DependsOnTombstone(const proto::TitleRecord& title) {
 
 GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title) {
   if (title.has_home_group()) return title.home_group();
-  const auto replicas = ListServingReplicas(title, /*rendition=*/0);
+  const auto replicas = ListServingReplicas(title, /*part=*/0);
   return replicas.empty() ? 0 : replicas.front()->info().group();
 }
 
-proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title) {
   proto::ReplicaMarker marker;
-  if (const proto::TitleInfo* version = FindVersion(title, replica.version())) *marker.mutable_title() = *version;
-  marker.mutable_title()->set_title_id(title.title_id());
-  marker.mutable_title()->set_name(title.name());
-  marker.mutable_title()->set_version(replica.version());
-  *marker.mutable_replica() = replica.info();
-  marker.set_state(replica.state());
   marker.set_revision(title.revision());
   marker.set_current_version(GetNamedVersion(title));
   marker.set_prepared_viewer_count(title.prepared_viewer_count());
+  marker.set_prepared_copy_count(title.prepared_copy_count());
   marker.set_preparation_command(title.preparation_command());
   marker.set_first_version(title.first_version());
-  marker.set_target_mirror_level(std::max(replica.target_mirror_level(), replica.retained_mirror_level()));
   if (title.has_home_group()) marker.set_home_group(title.home_group());
   return marker;
 }
 
-std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t rendition) {
+proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  proto::ReplicaMarker marker = MakeMarkerHeader(title);
+  proto::TitleInfo& info = *marker.mutable_title();
+  if (const proto::TitleInfo* version = FindVersion(title, replica.version())) {
+    if (HasTracks(*version)) {
+      AddMarkerTracks(*version, GetPartIndex(replica), info);
+    } else {
+      info = *version;
+    }
+  }
+  info.set_title_id(title.title_id());
+  info.set_name(title.name());
+  info.set_version(replica.version());
+  *marker.mutable_replica() = replica.info();
+  marker.set_state(replica.state());
+  marker.set_target_mirror_level(GetMarkedMirrorLevel(replica));
+  return marker;
+}
+
+std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t part) {
   std::vector<const proto::ReplicaRecord*> replicas;
   for (const auto& replica : title.replicas()) {
-    if (IsServing(replica) && replica.info().rendition() == rendition) {
-      replicas.push_back(&replica);
-    }
+    if (IsServing(replica) && GetPartIndex(replica) == part) replicas.push_back(&replica);
   }
   if (!std::ranges::all_of(replicas, &proto::ReplicaRecord::is_damaged)) {
     std::erase_if(replicas, std::mem_fn(&proto::ReplicaRecord::is_damaged));
@@ -94,22 +146,12 @@ std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleR
   return replicas;
 }
 
-std::vector<uint32_t> ListLowerRenditions(const proto::TitleRecord& title, uint32_t rendition) {
-  const auto& renditions = FindCurrentVersion(title)->renditions();
-  std::vector<uint32_t> indexes;
-  for (int index = 0; index < renditions.size(); ++index) {
-    if (renditions[index].data_bytes() < renditions[static_cast<int>(rendition)].data_bytes()) indexes.push_back(index);
-  }
-  return indexes;
-}
-
 std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
                                        size_t source_count) {
   size_t index = 0;
   for (const auto& other : title.replicas()) {
     if (GetReplicaId(other) == GetReplicaId(copy)) break;
-    if (IsCopying(other) && other.version() == copy.version() && other.info().rendition() == copy.info().rendition())
-      ++index;
+    if (IsCopying(other) && other.version() == copy.version() && GetPartIndex(other) == GetPartIndex(copy)) ++index;
   }
   // The busiest source is read only while it is the only one.
   return index == 0 || index + 1 < source_count ? std::optional(index) : std::nullopt;

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
 #include "headend/catalog/title_edits.h"
+#include "headend/placement/title_placement.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -11,23 +14,43 @@ namespace {
 // A group takes no further move while this much is in progress, so that a copy of a hot title does not wait long.
 constexpr size_t kMaxIncomingCount = 32;
 constexpr uint64_t kMaxIncomingBytes = 1 << 30;
-// Bounds the work of one plan for each source group.
+// Bounds the titles that one plan examines for each source group, and among the unsettled ones.
 constexpr size_t kMaxExaminedCount = 256;
-// Outlasts the time for which `groups drain --wait` waits beside an obstacle.
-constexpr Duration kRefusalDuration = 2min;
+
+uint64_t GetPlannedBytes(const proto::TitleInfo& version, const proto::ReplicaRecord& replica) {
+  return GetStoredBytes(GetStorageInfo(version, replica.info()), GetPlannedMirrorLevel(replica),
+                        GetErasureScheme(replica.info()));
+}
+
+uint64_t CountServingBytes(const TitleCopy& copy) {
+  uint64_t byte_count = 0;
+  for (const proto::ReplicaRecord* replica : copy.replicas) {
+    if (IsServing(*replica)) byte_count += GetPlannedBytes(*copy.version, *replica);
+  }
+  return byte_count;
+}
+
+std::optional<ReplicaId> FindServingId(const TitleCopy& copy) {
+  const auto replica = std::ranges::find_if(copy.replicas, [](const auto* record) { return IsServing(*record); });
+  return replica == copy.replicas.end() ? std::nullopt : std::optional(GetReplicaId(**replica));
+}
 
 class MovePlanner {
  public:
   MovePlanner(GroupSpaces groups, const CatalogIndex& index, WallTime now, uint64_t rebalance_generation)
       : groups_(std::move(groups)), index_(index), now_(now), rebalance_generation_(rebalance_generation) {
-    for (const auto& [id, title] : index.pending_replicas()) {
-      const proto::ReplicaRecord& copy = *FindReplica(*title, id);
-      const proto::ReplicaRecord* source = FindReplica(*title, ReplicaId{copy.write().replaced_replica_id()});
-      if (source != nullptr && IsServing(*source)) CountMove(*title, *source, copy.info().group());
+    for (const auto& [title, replica] : index.pending_replicas() | std::views::values) {
+      if (!IsCopying(*replica)) continue;
+      Incoming& incoming = incoming_[replica->info().group()];
+      incoming.title_ids.insert(title->title_id());
+      incoming.byte_count += GetPlannedBytes(*FindVersion(*title, replica->version()), *replica);
+      const proto::ReplicaRecord* source = index.FindReplica(ReplicaId{replica->write().replaced_replica_id()}).record;
+      if (source != nullptr && IsServing(*source)) CountDeparture(*title, GetCopy(*title, *source));
     }
   }
 
   MovePlan PlanMoves(bool is_rebalancing) {
+    SettleTitles();
     std::vector<GroupIndex> sources;
     for (const auto& [index, group] : groups_) {
       if (group.is_draining || (is_rebalancing && group.is_readable)) sources.push_back(index);
@@ -36,114 +59,159 @@ class MovePlanner {
       return std::pair(groups_[index].is_draining, groups_[index].GetFill());
     });
     for (const GroupIndex source : sources) {
-      size_t examined_count = 0;
+      std::set<uint64_t> examined_ids;
       for (const auto& [id, title] : index_.GetGroupContents(source).replicas) {
-        const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-        if (!IsServing(replica)) continue;
-        if (!replica.is_damaged() && ++examined_count > kMaxExaminedCount) break;
-        PlanMove(*title, replica);
+        if (!IsServing(*index_.FindReplica(id).record) || changed_ids_.contains(title->title_id()) ||
+            examined_ids.contains(title->title_id())) {
+          continue;
+        }
+        const TitlePlacement placement(groups_, *title, now_);
+        if (placement.HasSources()) examined_ids.insert(title->title_id());
+        if (examined_ids.size() > kMaxExaminedCount) break;
+        PlanDeparture(placement, *placement.FindCopy(source));
       }
     }
-    plan_.is_complete = incoming_.empty();
+    plan_.is_complete = departing_ids_.empty();
     return plan_;
   }
 
  private:
   struct Incoming {
-    size_t move_count = 0;
+    std::set<uint64_t> title_ids;
     uint64_t byte_count = 0;
   };
 
-  static uint64_t GetMovedBytes(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
-    return GetStoredBytes(*FindRendition(title, replica), GetPlannedMirrorLevel(replica));
-  }
-
-  void CountMove(const proto::TitleRecord& title, const proto::ReplicaRecord& source, GroupIndex target) {
-    const uint64_t byte_count = GetMovedBytes(title, source);
-    groups_[source.info().group()].used_bytes -= byte_count;
-    ++incoming_[target].move_count;
-    incoming_[target].byte_count += byte_count;
-    moving_titles_.insert(title.title_id());
-  }
-
-  void PlanMove(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
-    if (moving_titles_.contains(title.title_id())) return;
-    const GroupSpace& source = groups_[replica.info().group()];
-    for (const auto& [index, group] : groups_) {
-      const auto* existing = FindActiveReplica(title, replica.info().rendition(), index);
-      if (source.is_draining && group.refusal_cause.empty() && existing != nullptr && IsServing(*existing) &&
-          !existing->is_damaged()) {
-        return plan_.moves.push_back({GetReplicaId(replica)});
+  // The scan starts at a random title, so that those which cannot be settled do not hide the others.
+  void SettleTitles() {
+    const auto& titles = index_.unsettled_titles();
+    auto entry = titles.lower_bound(TitleId{MixHash(now_.time_since_epoch().count(), 0)});
+    for (size_t count = std::min(titles.size(), kMaxExaminedCount); count > 0; --count, ++entry) {
+      if (entry == titles.end()) entry = titles.begin();
+      if (changed_ids_.contains(entry->second->title_id())) continue;
+      const TitlePlacement placement(groups_, *entry->second, now_);
+      const auto is_complete = std::bind_front(&TitlePlacement::IsComplete, &placement);
+      if (std::ranges::none_of(placement.copies(), is_complete)) {
+        ReuniteParts(placement);
+      } else if (!std::ranges::all_of(placement.copies(), is_complete)) {
+        for (const TitleCopy& copy : placement.copies()) SettleCopy(placement, copy);
+      } else if (const auto target = placement.ChooseTarget()) {
+        PlanArrival(placement, *target);
       }
     }
-    uint32_t mirror_level = GetPlannedMirrorLevel(replica);
-    std::optional<GroupIndex> target = ChooseTarget(title, replica, mirror_level);
-    if (!target && source.is_draining) target = ChooseTarget(title, replica, mirror_level = 0);
-    if (!target || replica.is_damaged() || !source.is_readable) {
-      if (source.is_draining) RecordObstacle(title, replica);
+  }
+
+  [[nodiscard]] bool CanComplete(const TitlePlacement& placement, const TitleCopy& copy) const {
+    return groups_.contains(copy.group) && groups_.at(copy.group).accepts_copies && placement.HasRoom(copy.group);
+  }
+
+  // Completes the largest copy that has room, or else starts a new one.
+  void ReuniteParts(const TitlePlacement& placement) {
+    const TitleCopy* largest = nullptr;
+    for (const TitleCopy& copy : placement.copies()) {
+      if (CanComplete(placement, copy) &&
+          (largest == nullptr || CountServingBytes(copy) > CountServingBytes(*largest))) {
+        largest = &copy;
+      }
+    }
+    if (const auto target = largest != nullptr ? largest->group : placement.ChooseTarget())
+      PlanArrival(placement, *target);
+  }
+
+  // A copy that lacks only added tracks gets them if it can. Other incomplete copies are what a reunion or a repair has
+  // left, and retire.
+  void SettleCopy(const TitlePlacement& placement, const TitleCopy& copy) {
+    if (placement.IsComplete(copy)) return;
+    if (copy.FindServedRevision() != nullptr && groups_.contains(copy.group)) {
+      if (CanComplete(placement, copy)) return PlanArrival(placement, copy.group);
+      if (!groups_.at(copy.group).is_readable) return;
+    }
+    if (placement.CountSuccessors(copy) > 0) PlanRetirement(placement, copy);
+  }
+
+  void PlanRetirement(const TitlePlacement& placement, const TitleCopy& copy) {
+    const std::optional<ReplicaId> source = FindServingId(copy);
+    if (!source) return;
+    plan_.moves.push_back({TitleId{placement.title().title_id()}, source});
+    changed_ids_.insert(placement.title().title_id());
+  }
+
+  // `source` retires afterwards, unless it is null.
+  void PlanArrival(const TitlePlacement& placement, GroupIndex target, const TitleCopy* source = nullptr,
+                   bool keeps_layers = false) {
+    Incoming& incoming = incoming_[target];
+    if (incoming.title_ids.size() >= kMaxIncomingCount || incoming.byte_count >= kMaxIncomingBytes ||
+        !placement.HasSources(target)) {
       return;
     }
-    if (IsSaturated(*target)) return;
-    const uint64_t byte_count = GetStoredBytes(*FindRendition(title, replica), mirror_level);
-    const auto moved_bytes = static_cast<double>(byte_count);
-    if (!source.is_draining && groups_[*target].GetFill(moved_bytes) > source.GetFill(-moved_bytes / 2)) return;
-    plan_.moves.push_back({GetReplicaId(replica), target, mirror_level});
-    groups_[*target].AddBytes(byte_count);
-    CountMove(title, replica, *target);
+    const uint64_t title_id = placement.title().title_id();
+    const uint64_t byte_count = placement.CountMissingBytes(target, keeps_layers ? source : nullptr);
+    plan_.moves.push_back(
+        {TitleId{title_id}, source != nullptr ? FindServingId(*source) : std::nullopt, target, keeps_layers});
+    groups_[target].AddBytes(byte_count);
+    incoming.title_ids.insert(title_id);
+    incoming.byte_count += byte_count;
+    changed_ids_.insert(title_id);
+    if (source != nullptr) CountDeparture(placement.title(), *source);
   }
 
-  [[nodiscard]] std::optional<GroupIndex> ChooseTarget(const proto::TitleRecord& title,
-                                                       const proto::ReplicaRecord& replica,
-                                                       uint32_t mirror_level) const {
-    const uint64_t byte_count = GetStoredBytes(*FindRendition(title, replica), mirror_level);
-    std::optional<GroupIndex> target;
-    for (const auto& [index, group] : groups_) {
-      if (group.refusal_cause.empty() && FindActiveReplica(title, replica.info().rendition(), index) == nullptr &&
-          group.scheme == groups_.at(replica.info().group()).scheme && group.free_bytes > byte_count &&
-          !HasRefusedMove(title, replica, index) && (!target || group.GetFill() < groups_.at(*target).GetFill())) {
-        target = index;
-      }
+  void CountDeparture(const proto::TitleRecord& title, const TitleCopy& source) {
+    changed_ids_.insert(title.title_id());
+    if (departing_ids_.insert(title.title_id()).second && groups_.contains(source.group)) {
+      groups_[source.group].used_bytes -= CountServingBytes(source);
     }
-    return target;
   }
 
-  [[nodiscard]] bool HasRefusedMove(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
-                                    GroupIndex target) const {
-    const bool is_rebalance_move = rebalance_generation_ != 0 && !groups_.at(replica.info().group()).is_draining;
-    return std::ranges::any_of(title.refused_moves(), [&](const proto::RefusedMove& refusal) {
-      if (refusal.group() != target) return false;
-      if (is_rebalance_move) return refusal.rebalance_generation() == rebalance_generation_;
-      return std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
-    });
+  void PlanDeparture(const TitlePlacement& placement, const TitleCopy& copy) {
+    const GroupSpace& source = groups_[copy.group];
+    if (source.is_draining && placement.CountSuccessors(copy) >= CountRequiredCopies(placement.title())) {
+      return PlanRetirement(placement, copy);
+    }
+    // SettleTitles comes first for an incomplete copy.
+    const bool can_move = placement.IsComplete(copy) && placement.HasSources() && source.is_readable;
+    bool keeps_layers = true;
+    auto target = placement.ChooseTarget(&copy, source.is_draining ? 0 : rebalance_generation_);
+    if (!target && source.is_draining) {
+      keeps_layers = false;
+      target = placement.ChooseTarget();
+    }
+    if (source.is_draining && (!target || !placement.HasSources() || !source.is_readable))
+      RecordObstacle(placement, copy.group);
+    if (!target || !can_move) return;
+    const auto moved_bytes = static_cast<double>(placement.CountMissingBytes(*target, &copy));
+    if (source.is_draining || groups_[*target].GetFill(moved_bytes) <= source.GetFill(-moved_bytes / 2)) {
+      PlanArrival(placement, *target, &copy, keeps_layers);
+    }
   }
 
-  void RecordObstacle(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
-    const GroupIndex source = replica.info().group();
+  // A drain does not wait for more copies than there are other groups.
+  [[nodiscard]] size_t CountRequiredCopies(const proto::TitleRecord& title) const {
+    const size_t group_count = std::ranges::count(groups_ | std::views::values, false, &GroupSpace::is_draining);
+    return std::max<size_t>(std::min<size_t>(title.prepared_copy_count(), group_count), 1);
+  }
+
+  void RecordObstacle(const TitlePlacement& placement, GroupIndex source) {
     if (plan_.drain_obstacles.contains(source)) return;
     std::vector<std::string> causes;
     for (const auto& [index, group] : groups_) {
       if (index == source) continue;
-      const proto::ReplicaRecord* existing = FindActiveReplica(title, replica.info().rendition(), index);
-      std::string_view cause = group.refusal_cause;
-      if (group.scheme != groups_[source].scheme) {
-        cause = "has another size";
-      } else if (group.is_rebuilding || (existing != nullptr && IsCopying(*existing))) {
+      const TitleCopy* existing = placement.FindCopy(index);
+      if (group.is_rebuilding || (existing != nullptr && existing->GetParts(IsCopying).any()))
         return;  // That ends by itself.
+      std::string_view cause = group.refusal_cause;
+      if (cause.empty() && (existing == nullptr || !placement.IsComplete(*existing))) {
+        cause = "lacks the space";
       } else if (cause.empty()) {
-        cause = existing != nullptr ? "has a damaged copy" : "lacks the space";
+        cause = existing->GetParts(IsServingUndamaged) == existing->GetParts(IsServing)
+                    ? "has one of its prepared copies"
+                    : "has a damaged copy";
       }
       if (causes.size() < kMaxListedCauseCount) causes.push_back(fmt::format("group {} {}", index, cause));
     }
     if (causes.empty()) causes = {"there is no other group"};
-    if (replica.is_damaged()) causes = {"it is damaged; repair or delete it"};
-    if (!groups_[source].is_readable) causes = {"two slots of its group are faulty"};
-    plan_.drain_obstacles[source] = fmt::format("\"{}\" cannot move: {}", title.name(), fmt::join(causes, ", "));
-  }
-
-  [[nodiscard]] bool IsSaturated(GroupIndex target) const {
-    const auto incoming = incoming_.find(target);
-    return incoming != incoming_.end() &&
-           (incoming->second.move_count >= kMaxIncomingCount || incoming->second.byte_count >= kMaxIncomingBytes);
+    if (!placement.HasSources()) causes = {"it is damaged; repair or delete it"};
+    if (!groups_[source].is_readable) causes = {"too many slots of its group are faulty"};
+    plan_.drain_obstacles[source] =
+        fmt::format("\"{}\" cannot move: {}", placement.title().name(), fmt::join(causes, ", "));
   }
 
   GroupSpaces groups_;
@@ -151,7 +219,10 @@ class MovePlanner {
   WallTime now_;
   uint64_t rebalance_generation_;
   std::map<GroupIndex, Incoming> incoming_;
-  std::set<uint64_t> moving_titles_;
+  // The titles with a move that has a source and a target, in progress or planned.
+  std::set<uint64_t> departing_ids_;
+  // Those, and the titles with any other planned move.
+  std::set<uint64_t> changed_ids_;
   MovePlan plan_;
 };
 

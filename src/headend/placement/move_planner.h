@@ -7,19 +7,22 @@
 
 namespace stripecast {
 
-struct ReplicaMove {
-  ReplicaId replica{};
-  // Absent if another group already has the rendition.
+// Has a source, a target or both. With both, the source retires when the target is complete.
+struct CopyMove {
+  TitleId title_id{};
+  // A serving replica of the copy to retire.
+  std::optional<ReplicaId> source;
+  // The group that gets the parts which it lacks.
   std::optional<GroupIndex> target;
-  // Of the copy. A drain omits the layers for which no group has space.
-  uint32_t mirror_level = 0;
+  // The target gets the source's mirror levels. A drain omits them if no group has the space.
+  bool keeps_layers = false;
 };
 
 struct MovePlan {
-  std::vector<ReplicaMove> moves;
+  std::vector<CopyMove> moves;
   // No move is planned or in progress, and none would be if every group were healthy.
   bool is_complete = false;
-  // For each draining group with a replica that cannot move until an operator acts, why one of them cannot.
+  // For each draining group with a copy that cannot move until an operator acts, why one of them cannot.
   std::map<GroupIndex, std::string> drain_obstacles;
 };
 
@@ -27,7 +30,8 @@ struct MovePlan {
 // of `rebalance_generation` never repeats the move: copies that take longer to fail would take turns without end.
 void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation = 0);
 
-// Returns the next moves out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
+// Returns the next moves: those that complete or retire incomplete copies, those that give a title its
+// prepared_copy_count, those out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
 MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now,
                    uint64_t rebalance_generation = 0);
 

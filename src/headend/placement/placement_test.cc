@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "headend/catalog/copy_edits.h"
 #include "headend/catalog/test_titles.h"
 #include "headend/placement/move_planner.h"
 
@@ -19,6 +20,7 @@ struct PlacementTest : testing::Test {
     slot.status.mutable_storage()->set_free_bytes(uint64_t{100} << 30);
     GroupView group{.slots = std::vector(group_size, slot)};
     for (size_t index = 0; index < group_size; ++index) group.config.add_slots();
+    group.config.set_group(groups.size());
     groups.emplace(groups.size(), std::move(group));
   }
 
@@ -35,6 +37,22 @@ struct PlacementTest : testing::Test {
     }
   }
 
+  // Adds an interleaved title with a rendition in each of `rendition_groups`, the largest first.
+  void AddSplitTitle(const std::vector<GroupIndex>& rendition_groups) {
+    proto::TitleRecord title;
+    const uint64_t ingest_id = ++last_id;
+    title.set_title_id(ingest_id);
+    title.set_name(std::to_string(ingest_id));
+    proto::PublishIngestRequest request;
+    for (const GroupIndex group : rendition_groups) {
+      AddReplica(title, ReplicaId{++last_id}, request.renditions_size(), groups.at(group).config)
+          .set_ingest_id(ingest_id);
+      request.MergeFrom(MakePublishRequest('a', kTitleBytes >> (2 * request.renditions_size() + 2)));
+    }
+    PublishIngest(title, ingest_id, request, IsUndamaged).value();
+    index.PutTitle(title, last_id);
+  }
+
   [[nodiscard]] Result<GroupIndex> ChooseGroup(uint64_t byte_count) const {
     return ChooseIngestGroup(GetGroupSpaces(groups, index), byte_count);
   }
@@ -42,11 +60,22 @@ struct PlacementTest : testing::Test {
   // Returns the number of moves.
   size_t CompleteMoves(bool is_rebalancing) {
     size_t move_count = 0;
-    for (MovePlan plan; !plan.is_complete && move_count < 1000; move_count += plan.moves.size()) {
+    for (MovePlan plan; (!plan.is_complete || !plan.moves.empty()) && move_count < 1000;
+         move_count += plan.moves.size()) {
       plan = PlanMoves(GetGroupSpaces(groups, index), index, is_rebalancing, WallTime());
-      for (const ReplicaMove& move : plan.moves) {
-        proto::TitleRecord title = *index.FindByReplica(move.replica);
-        title.mutable_replicas(0)->mutable_info()->set_group(move.target.value_or(0));
+      for (const CopyMove& move : plan.moves) {
+        proto::TitleRecord title = *index.FindById(move.title_id);
+        const auto generate_id = [this] { return ReplicaId{++last_id}; };
+        if (move.target) {
+          const proto::GroupConfig& target = groups.at(*move.target).config;
+          StartCopy(title, target, move.source.value_or(ReplicaId{}), generate_id);
+          std::vector<ReplicaId> ids;
+          std::ranges::transform(title.replicas(), std::back_inserter(ids), GetReplicaId);
+          PublishCopy(title, target, ids, generate_id);
+        } else {
+          RetireCopy(title, move.source.value(), IsUndamaged);
+        }
+        EraseIf(*title.mutable_replicas(), IsRetiring);
         index.PutTitle(title, 0);
       }
     }
@@ -97,13 +126,14 @@ TEST_F(PlacementTest, ABlockedDrainNamesItsObstacle) {
     return PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime()).drain_obstacles[0];
   };
   EXPECT_THAT(get_obstacle(), HasSubstr("no other group"));
-  AddGroup(4);
   AddGroup();
+  AddGroup();
+  groups[1].config.set_is_draining(true);
   EXPECT_EQ(get_obstacle(), "");
   groups[2].unrebuilt_slots = GetSlotBit(5);
   EXPECT_EQ(get_obstacle(), "");
   groups[2].unreachable_slots = GetSlotBit(5);
-  EXPECT_THAT(get_obstacle(), HasSubstr("group 1 has another size, group 2 slot 5 is down"));
+  EXPECT_THAT(get_obstacle(), HasSubstr("group 1 is draining, group 2 slot 5 is down"));
   groups[2].unrebuilt_slots = groups[2].unreachable_slots = 0;
   groups[2].slots[0].status.mutable_storage()->clear_free_bytes();
   EXPECT_THAT(get_obstacle(), HasSubstr("group 2 lacks the space"));
@@ -142,13 +172,62 @@ TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
   EXPECT_FALSE(plan_moves(1).moves.empty());
 }
 
-TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {
+TEST_F(PlacementTest, DrainSpreadsOverGroupsOfAnySize) {
   for (int i = 0; i < 3; ++i) AddGroup();
   AddTitles(60);
   AddGroup(4);
   groups[0].config.set_is_draining(true);
   EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 20);
-  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 30, 30, 0));
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 24, 24, 12));
+}
+
+TEST_F(PlacementTest, SplitRenditionsAreReunitedInTheGroupWithTheMostBytes) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  AddSplitTitle({1, 0, 2});
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 3);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 3, 0));
+  EXPECT_THAT(index.unsettled_titles(), testing::IsEmpty());
+}
+
+TEST_F(PlacementTest, AReunionAvoidsFullAndDrainingGroupsAndWaitsForEveryRendition) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  AddSplitTitle({1, 0, 0});
+  groups[0].config.set_is_draining(true);
+  groups[1].slots[0].status.mutable_storage()->clear_free_bytes();
+  groups[1].unreachable_slots = GetSlotBit(1) | GetSlotBit(2);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+  groups[1].unreachable_slots = 0;
+  CompleteMoves(/*is_rebalancing=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 0, 3));
+}
+
+TEST_F(PlacementTest, ARebalanceMovesWholeCopies) {
+  AddGroup();
+  for (int i = 0; i < 4; ++i) AddSplitTitle({0, 0, 0});
+  AddGroup();
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/true), 2);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(6, 6));
+  for (const auto& [name, entry] : index.entries()) EXPECT_EQ(ListActiveCopies(entry.title).size(), 1);
+}
+
+TEST_F(PlacementTest, ADrainKeepsThePreparedCopyCountIfThereAreEnoughGroups) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  AddSplitTitle({0, 0});
+  proto::TitleRecord title = index.entries().begin()->second.title;
+  title.set_prepared_copy_count(2);
+  index.PutTitle(title, 0);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 2, 0));
+
+  groups[0].config.set_is_draining(true);
+  groups[2].unreachable_slots = GetSlotBit(5);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+  groups[2].unreachable_slots = 0;
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 2, 2));
+  groups[1].config.set_is_draining(true);
+  CompleteMoves(/*is_rebalancing=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 0, 2));
 }
 
 }  // namespace

@@ -9,6 +9,29 @@ namespace {
 
 constexpr const char* kPattern = "/v1/titles/{name}/preparation";
 constexpr uint32_t kMaxViewerCount = 10'000'000;
+constexpr uint32_t kMaxCopyCount = 1000;
+
+// An absent count keeps its value.
+struct PreparationChange {
+  std::optional<uint32_t> viewer_count;
+  std::optional<uint32_t> copy_count;
+};
+
+Result<std::optional<uint32_t>> GetOptionalCount(const ApiCall& call, const std::string& field, uint32_t max_count) {
+  if (!call.body().contains(field)) return std::nullopt;
+  const auto count = call.GetField<uint32_t>(field);
+  if (count && *count != 0 && *count <= max_count) return *count;
+  return MakeError(ErrorCode::kInvalidArgument, "the field \"{}\" must be an integer from 1 to {}", field, max_count);
+}
+
+Result<PreparationChange> ParseChange(const ApiCall& call) {
+  const auto viewer_count = GetOptionalCount(call, "viewers", kMaxViewerCount);
+  if (!viewer_count) return ForwardError(viewer_count);
+  const auto copy_count = GetOptionalCount(call, "replicas", kMaxCopyCount);
+  if (!copy_count) return ForwardError(copy_count);
+  if (*viewer_count || *copy_count) return PreparationChange{*viewer_count, *copy_count};
+  return MakeError(ErrorCode::kInvalidArgument, R"(the field "viewers" or "replicas" is required)");
+}
 
 // Returns a completion that answers `call` with the state of its title's preparation.
 Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& planner, const ApiCall& call) {
@@ -21,28 +44,35 @@ Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& plan
     const proto::TitleRecord* title = *found;
     planner.FetchPreparationStatus(
         TitleId{title->title_id()},
-        [call, name, viewer_count = title->prepared_viewer_count()](const Result<PreparationStatus>& status) {
+        [call, name, viewer_count = title->prepared_viewer_count(),
+         copy_count = title->prepared_copy_count()](const Result<PreparationStatus>& status) {
           if (!status) return call.Fail(ForwardError(status));
           call.Reply({{"name", name},
                       {"viewers", viewer_count},
-                      {"fits", status->viewer_capacity >= viewer_count},
+                      {"replicas", copy_count},
+                      {"fits", status->viewer_capacity >= viewer_count && status->copy_count >= copy_count},
                       {"capacity_viewers", status->viewer_capacity},
+                      {"capacity_replicas", status->copy_count},
                       {"groups", status->groups},
                       {"pending_replica_count", status->pending_replica_count}});
         });
   };
 }
 
-// Succeeds once the nodes have markers with the new count, so that it survives a loss of etcd.
-Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender, std::string name,
-                      uint32_t viewer_count, uint64_t command) {
+// Succeeds once the nodes have markers with the new counts, so that it survives a loss of etcd.
+Task<> ChangePreparation(const CatalogContext& context, MarkerSender& marker_sender, std::string name,
+                         PreparationChange change, uint64_t command) {
   if (auto valid = ValidateTitleName(name); !valid) co_return valid;
-  const CatalogStore::TitleEdit edit = [&context, viewer_count, command](CatalogStore::Draft& draft) -> Result<> {
+  const CatalogStore::TitleEdit edit = [&context, change, command](CatalogStore::Draft& draft) -> Result<> {
     if (draft.title.current_version() == 0) return context.store.ExplainMissingTitle(draft.title.name());
-    const bool is_repetition = draft.title.prepared_viewer_count() == viewer_count;
+    const uint32_t viewer_count = change.viewer_count.value_or(draft.title.prepared_viewer_count());
+    const uint32_t copy_count = change.copy_count.value_or(draft.title.prepared_copy_count());
+    const bool is_repetition =
+        draft.title.prepared_viewer_count() == viewer_count && draft.title.prepared_copy_count() == copy_count;
     Result<> result = CheckCommandOrder(command, draft.title.preparation_command(), is_repetition);
     if (command != draft.title.preparation_command()) draft.title.clear_refused_additions();
     draft.title.set_prepared_viewer_count(viewer_count);
+    draft.title.set_prepared_copy_count(copy_count);
     draft.title.set_preparation_command(command);
     return result;
   };
@@ -66,11 +96,11 @@ Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender
 
 PreparationRoutes::PreparationRoutes(const CatalogContext& context, ReplicaPlanner& planner,
                                      MarkerSender& marker_sender, CommandOrder& commands) {
-  const auto run_command = [&, this](const ApiCall& call, uint32_t viewer_count, Completion<> done) {
+  const auto run_command = [&, this](const ApiCall& call, PreparationChange change, Completion<> done) {
     const auto shared_done = std::make_shared<Completion<>>(std::move(done));
-    commands.RunCommand(call, [&, this, viewer_count, shared_done](const ApiCall& numbered, uint64_t command) {
+    commands.RunCommand(call, [&, this, change, shared_done](const ApiCall& numbered, uint64_t command) {
       calls_.AddTask(
-          ReportCompletion(SetViewerCount(context, marker_sender, numbered.GetParameter("name"), viewer_count, command),
+          ReportCompletion(ChangePreparation(context, marker_sender, numbered.GetParameter("name"), change, command),
                            std::move(*shared_done)));
     });
   };
@@ -78,18 +108,14 @@ PreparationRoutes::PreparationRoutes(const CatalogContext& context, ReplicaPlann
   api.AddRoute("GET", kPattern, Role::kAdmin, [&context, &planner](const ApiCall& call) {
     context.store.Refresh(ReplyWithStatus(context, planner, call));
   });
-  api.AddRoute(
-      "PUT", {kPattern, {"viewers"}, {kCommandParameter}}, Role::kAdmin,
-      [&context, &planner, run_command](const ApiCall& call) {
-        const auto viewer_count = call.GetField<uint32_t>("viewers");
-        if (!viewer_count || *viewer_count == 0 || *viewer_count > kMaxViewerCount) {
-          return call.Fail(MakeError(ErrorCode::kInvalidArgument,
-                                     "the field \"viewers\" must be an integer from 1 to {}", kMaxViewerCount));
-        }
-        run_command(call, *viewer_count, ReplyWithStatus(context, planner, call));
-      });
+  api.AddRoute("PUT", {kPattern, {"viewers", "replicas"}, {kCommandParameter}}, Role::kAdmin,
+               [&context, &planner, run_command](const ApiCall& call) {
+                 const auto change = ParseChange(call);
+                 if (!change) return call.Fail(ForwardError(change));
+                 run_command(call, *change, ReplyWithStatus(context, planner, call));
+               });
   api.AddRoute("DELETE", {kPattern, {}, {kCommandParameter}}, Role::kAdmin, [run_command](const ApiCall& call) {
-    run_command(call, 0, [call](const Result<>& result) {
+    run_command(call, {0, 0}, [call](const Result<>& result) {
       result ? call.Reply(Json::object()) : call.Fail(ForwardError(result));
     });
   });

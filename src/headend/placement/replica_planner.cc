@@ -2,35 +2,78 @@
 
 #include <spdlog/spdlog.h>
 
+#include "headend/catalog/copy_edits.h"
+#include "headend/placement/demand_reporter.h"
 #include "headend/placement/policy/load_forecast.h"
+#include "headend/placement/title_placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kMinRoundInterval = 500ms;
 // Keeps planning below a few percent of the event loop's time.
-constexpr Duration kIntervalPerRendition = 200us;
+constexpr Duration kIntervalPerTitle = 200us;
 // Covers a drain that another head-end cancelled just before the request.
 constexpr Duration kMinBalancedDuration = 2s;
 constexpr Duration kDemandTimeout = 1s;
-constexpr size_t kScannedTitlesPerRound = 2000;
+constexpr int kScannedTitlesPerRound = 2000;
 
 using Kind = PolicyAction::Kind;
 
-void ChangeReplica(const CatalogContext& context, const PolicyAction& action, const proto::TitleRecord& title,
-                   proto::ReplicaRecord& replica) {
+// Returns null unless the group's replicas may be changed.
+const GroupView* FindRestoredGroup(const CatalogContext& context, GroupIndex index) {
+  const GroupView* group = context.cluster.FindGroup(index);
+  return group != nullptr && context.IsRestored(*group) ? group : nullptr;
+}
+
+void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica,
+                 CatalogStore::Draft& draft) {
+  const GroupView* group = FindRestoredGroup(context, index);
+  if (group == nullptr || group->config.is_draining()) return;
+  draft.conditions.push_back(MakeDrainCondition(group->config));
+  StartCopy(draft.title, group->config, replaced_replica, context.GetReplicaIdGenerator());
+}
+
+void RaiseMirrorLevel(uint32_t level, proto::ReplicaRecord& replica) {
+  const uint32_t max_level = GetErasureScheme(replica.info()).GetMaxMirrorLevel();
+  replica.set_target_mirror_level(std::max(replica.target_mirror_level(), std::min(level, max_level)));
+}
+
+void ApplyAction(const CatalogContext& context, const PolicyAction& action, CatalogStore::Draft& draft) {
+  if (FindRestoredGroup(context, action.group) == nullptr) return;
+  const auto find_replica = [&] { return FindActiveReplica(draft.title, action.part, action.group); };
+  if (action.kind == Kind::kCopy && find_replica() == nullptr) StartCopyTo(context, action.group, {}, draft);
+  const proto::ReplicaRecord* found = find_replica();
+  if (found == nullptr || IsCopying(*found) != (action.kind == Kind::kCopy)) return;
+  proto::ReplicaRecord& replica = *FindMutableReplica(draft.title, GetReplicaId(*found));
   const uint32_t level = replica.info().mirror_level();
-  if (action.kind == Kind::kAddLayers) {
-    replica.set_target_mirror_level(std::max(replica.target_mirror_level(), action.mirror_level));
-  } else if (action.kind == Kind::kDropLayers && action.mirror_level < level) {
+  if (action.IsAddition()) {
+    RaiseMirrorLevel(action.mirror_level, replica);
+  } else if (action.kind == Kind::kRetire) {
+    RetireCopy(draft.title, GetReplicaId(replica), context.GetIntactPredicate());
+  } else if (action.mirror_level < level) {
     replica.set_retained_mirror_level(std::max(replica.retained_mirror_level(), level));
     replica.mutable_info()->set_mirror_level(action.mirror_level);
-  } else if (action.kind == Kind::kRetire &&
-             std::ranges::any_of(ListServingReplicas(title, action.rendition),
-                                 [&](const auto* other) { return other != &replica && context.IsIntact(*other); })) {
-    replica.set_state(proto::REPLICA_STATE_RETIRING);
+  }
+}
+
+void ApplyMove(const CatalogContext& context, const CopyMove& move, CatalogStore::Draft& draft) {
+  const proto::ReplicaRecord* source = move.source ? FindReplica(draft.title, *move.source) : nullptr;
+  if (move.source &&
+      (source == nullptr || !IsServing(*source) || FindRestoredGroup(context, source->info().group()) == nullptr)) {
+    return;
+  }
+  if (!move.target) return RetireCopy(draft.title, move.source.value_or(ReplicaId{}), context.GetIntactPredicate());
+  const int first_index = draft.title.replicas_size();
+  StartCopyTo(context, *move.target, move.source.value_or(ReplicaId{}), draft);
+  if (source == nullptr || !move.keeps_layers) return;
+  const TitleCopy model = GetCopy(draft.title, *source);
+  for (auto& replica : *draft.title.mutable_replicas() | std::views::drop(first_index)) {
+    if (const auto* original = model.FindPart(GetPartIndex(replica)))
+      RaiseMirrorLevel(GetPlannedMirrorLevel(*original), replica);
   }
 }
 
@@ -51,11 +94,33 @@ ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_x
     : context_(context),
       cost_model_{viewer_xor, viewer_xor != ViewerXor::kNone && context.options.mirrors != "off"},
       timer_(context.loop.CreateTimer([this] { StartRound(); })) {
+  context.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
+      Role::kServer, [this](const auto& request, const auto& responder) { responder.Reply(ReportDemand(request)); });
   timer_->StartAfter(kMinRoundInterval);
 }
 
+proto::DemandReport ReplicaPlanner::ReportDemand(const proto::GetDemandRequest& request) const {
+  const DemandReporter reporter(request, context_.store.index(), cost_model_);
+  proto::DemandReport report;
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (auto demand = context_.demand.GetGroupDemand(index)) {
+      reporter.AddGroup(std::move(*demand), GetErasureScheme(group.config), report);
+    }
+  }
+  return report;
+}
+
+proto::GetDemandRequest ReplicaPlanner::MakeDemandRequest() const {
+  const CatalogIndex& index = context_.store.index();
+  proto::GetDemandRequest request;
+  for (const std::string& name : index.prepared_names()) request.add_title_ids(index.FindByExactName(name)->title_id());
+  return request;
+}
+
 void ReplicaPlanner::FetchPreparationStatus(TitleId title_id, Completion<PreparationStatus> done) {
-  CollectDemand([this, title_id, done = std::move(done)](const proto::DemandReport& report) mutable {
+  proto::GetDemandRequest request = MakeDemandRequest();
+  request.add_title_ids(std::to_underlying(title_id));
+  CollectDemand(request, [this, title_id, done = std::move(done)](const proto::DemandReport& report) mutable {
     for (const auto& [index, group] : context_.cluster.GetGroups()) {
       if (group.IsReadable() && std::ranges::count(report.groups(), index, &proto::GroupDemand::group) == 0) {
         return done(MakeError(ErrorCode::kUnavailable, "the owner of group {} has not reported its load", index));
@@ -63,10 +128,17 @@ void ReplicaPlanner::FetchPreparationStatus(TitleId title_id, Completion<Prepara
     }
     SnapshotBuilder builder = StartSnapshot(report);
     const proto::TitleRecord* title = context_.store.FindById(title_id);
-    if (title != nullptr && title->current_version() != 0 && title->prepared_viewer_count() == 0) {
-      builder.AddPreparation(*title);
-    }
-    done(GetPreparationStatus(GetSettings(), builder.TakeSnapshot(), title_id));
+    if (title == nullptr || title->current_version() == 0) return done(PreparationStatus());
+    if (title->prepared_viewer_count() == 0) builder.AddPreparation(*title);
+    PreparationStatus status = GetPreparationStatus(GetSettings(), builder.TakeSnapshot(), title_id);
+    const GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
+    const size_t missing_count =
+        title->prepared_copy_count() - std::min<size_t>(title->prepared_copy_count(), ListActiveCopies(*title).size());
+    const size_t added_count =
+        std::min(missing_count, TitlePlacement(spaces, *title, context_.loop.GetWallTime()).CountPossibleTargets());
+    status.copy_count = status.groups.size() + added_count;
+    status.pending_replica_count += added_count * GetStoredParts(*title).count();
+    done(std::move(status));
   });
 }
 
@@ -80,10 +152,16 @@ void ReplicaPlanner::StartRound() {
     history_.reset();
     return timer_->StartAfter(kMinRoundInterval);
   }
-  CollectDemand(std::bind_front(&ReplicaPlanner::RunRound, this));
+  proto::GetDemandRequest request = MakeDemandRequest();
+  request.mutable_title_ids()->Add(hot_title_ids_.begin(), hot_title_ids_.end());
+  const auto& entries = context_.store.index().entries();
+  const auto end = std::ranges::next(entries.lower_bound(scan_cursor_), kScannedTitlesPerRound, entries.end());
+  request.set_first_name(std::exchange(scan_cursor_, end == entries.end() ? "" : end->first));
+  request.set_end_name(scan_cursor_);
+  CollectDemand(request, std::bind_front(&ReplicaPlanner::RunRound, this, request));
 }
 
-void ReplicaPlanner::CollectDemand(Callback<const proto::DemandReport&> done) {
+void ReplicaPlanner::CollectDemand(const proto::GetDemandRequest& request, Callback<const proto::DemandReport&> done) {
   std::set<std::string> owner_addresses;
   for (const auto& [index, group] : context_.cluster.GetGroups())
     owner_addresses.insert(group.config.owner().rpc_address());
@@ -93,7 +171,7 @@ void ReplicaPlanner::CollectDemand(Callback<const proto::DemandReport&> done) {
       JoinCompletions(owner_addresses.size(),
                       lifetime_.Bind([report, done = std::move(done)](const Result<>&) mutable { done(*report); }));
   for (const std::string& address : owner_addresses) {
-    context_.headend.rpc_client.Call<proto::DemandReport>(address, proto::GetDemandRequest(), kDemandTimeout,
+    context_.headend.rpc_client.Call<proto::DemandReport>(address, request, kDemandTimeout,
                                                           [report, on_reply](const Result<proto::DemandReport>& reply) {
                                                             if (reply) report->MergeFrom(*reply);
                                                             on_reply({});
@@ -101,10 +179,11 @@ void ReplicaPlanner::CollectDemand(Callback<const proto::DemandReport&> done) {
   }
 }
 
-void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
+void ReplicaPlanner::RunRound(const proto::GetDemandRequest& request, const proto::DemandReport& report) {
+  hot_title_ids_ = {report.hot_title_ids().begin(), report.hot_title_ids().end()};
   const TimePoint now = context_.loop.Now();
   if (!history_) history_.emplace(now, context_.options.reclaim_delay);
-  DemandSnapshot snapshot = BuildSnapshot(report);
+  DemandSnapshot snapshot = BuildSnapshot(request, report);
   history_->UpdateSnapshot(now, snapshot);
   const std::vector<PolicyAction> actions = PlanForDemand(GetSettings(), snapshot);
   history_->RecordActions(now, actions);
@@ -116,12 +195,14 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
       PlanMoves(GetGroupSpaces(context_.cluster.GetGroups(), index), index, is_rebalancing, context_.loop.GetWallTime(),
                 GetRebalanceGeneration(context_.store.state().stamp()));
 
-  const Duration interval = std::max(kMinRoundInterval, kIntervalPerRendition * std::ssize(snapshot.renditions));
+  const Duration interval = std::max(kMinRoundInterval, kIntervalPerTitle * std::ssize(snapshot.titles));
+  std::map<TitleId, std::vector<PolicyAction>> actions_by_title;
+  for (const PolicyAction& action : actions) actions_by_title[action.title_id].push_back(action);
   const auto on_recorded =
-      JoinCompletions(actions.size() + move_plan.moves.size() + 1,
+      JoinCompletions(actions_by_title.size() + move_plan.moves.size() + 1,
                       lifetime_.Bind([this, interval](const Result<>&) { timer_->StartAfter(interval); }));
-  for (const PolicyAction& action : actions) RecordAction(action, {}, on_recorded);
-  for (const ReplicaMove& move : move_plan.moves) RecordMove(move, on_recorded);
+  for (auto& [id, title_actions] : actions_by_title) RecordActions(std::move(title_actions), on_recorded);
+  for (const CopyMove& move : move_plan.moves) RecordMove(move, on_recorded);
   // The catalog is complete only if the view has every group whose formation was acknowledged.
   if (!is_rebalancing || !move_plan.is_complete || !context_.CheckComplete()) {
     balanced_since_.reset();
@@ -147,51 +228,48 @@ SnapshotBuilder ReplicaPlanner::StartSnapshot(const proto::DemandReport& report)
   return builder;
 }
 
-DemandSnapshot ReplicaPlanner::BuildSnapshot(const proto::DemandReport& report) {
+DemandSnapshot ReplicaPlanner::BuildSnapshot(const proto::GetDemandRequest& request,
+                                             const proto::DemandReport& report) const {
   const CatalogIndex& index = context_.store.index();
   SnapshotBuilder builder = StartSnapshot(report);
-  auto entry = index.entries().lower_bound(scan_cursor_);
-  for (size_t i = 0; i < kScannedTitlesPerRound && entry != index.entries().end(); ++i, ++entry) {
-    builder.AddTitle(entry->second.title);
+  const auto end = request.end_name().empty() ? index.entries().end() : index.entries().lower_bound(request.end_name());
+  for (auto entry = index.entries().lower_bound(request.first_name()); entry != end; ++entry) {
+    builder.AddIdleTitle(entry->second.title);
   }
-  scan_cursor_ = entry == index.entries().end() ? "" : entry->first;
-  return builder.TakeSnapshot();
+  DemandSnapshot snapshot = builder.TakeSnapshot();
+  const DemandReporter reporter(request, index, cost_model_);
+  for (TitleSnapshot& title : snapshot.titles)
+    title.is_protected |= !reporter.IsRequested(*index.FindById(title.title_id));
+  return snapshot;
 }
 
-void ReplicaPlanner::RecordAction(const PolicyAction& action, ReplicaId replaced_replica, Completion<> done) {
-  const proto::TitleRecord& planned_title = *context_.store.FindById(action.title_id);
-  const auto edit = [this, action, replaced_replica,
-                     version = planned_title.current_version()](CatalogStore::Draft& draft) -> Result<> {
-    proto::TitleRecord& title = draft.title;
-    const GroupView* group = context_.cluster.FindGroup(action.group);
-    if (group == nullptr || !context_.IsRestored(*group) || title.current_version() != version) return {};
-    if (const proto::ReplicaRecord* replica = FindActiveReplica(title, action.rendition, action.group)) {
-      if (IsServing(*replica))
-        ChangeReplica(context_, action, title, *FindMutableReplica(title, GetReplicaId(*replica)));
-    } else if (action.kind == Kind::kCopy && !group->config.is_draining()) {
-      draft.conditions.push_back(MakeDrainCondition(group->config));
-      auto& copy = AddReplica(title, ReplicaId{context_.loop.GenerateRandom()}, action.rendition, group->config);
-      copy.set_version(version);
-      copy.set_target_mirror_level(action.mirror_level);
-      copy.mutable_write()->set_replaced_replica_id(std::to_underlying(replaced_replica));
-      if (IsMove(copy)) return {};
-      for (const uint32_t lower : ListLowerRenditions(title, action.rendition)) {
-        if (FindActiveReplica(title, lower, action.group) != nullptr) continue;
-        AddReplica(title, ReplicaId{context_.loop.GenerateRandom()}, lower, group->config).set_version(version);
-      }
-    }
-    return {};
+void ReplicaPlanner::UpdateTitle(TitleId title_id, std::function<void(CatalogStore::Draft&)> edit, Completion<> done) {
+  const proto::TitleRecord& title = *context_.store.FindById(title_id);
+  const auto checked_edit = [version = title.current_version(), edit = std::move(edit)](CatalogStore::Draft& draft) {
+    if (draft.title.current_version() == version) edit(draft);
+    return Result<>();
   };
-  context_.store.UpdateTitle(planned_title.name(), edit, std::move(done));
+  context_.store.UpdateTitle(title.name(), checked_edit, std::move(done));
 }
 
-void ReplicaPlanner::RecordMove(const ReplicaMove& move, Completion<> done) {
-  const proto::TitleRecord& title = *context_.store.FindByReplica(move.replica);
-  const proto::ReplicaRecord& replica = *FindReplica(title, move.replica);
-  if (move.target && !context_.IsIntact(replica)) return done({});
-  RecordAction({move.target ? Kind::kCopy : Kind::kRetire, TitleId{title.title_id()}, replica.info().rendition(),
-                move.target.value_or(replica.info().group()), move.mirror_level},
-               move.replica, std::move(done));
+void ReplicaPlanner::RecordActions(std::vector<PolicyAction> actions, Completion<> done) {
+  const TitleId title_id = actions.front().title_id;
+  const auto apply_actions = [this, actions = std::move(actions)](CatalogStore::Draft& draft) {
+    for (const PolicyAction& action : actions) ApplyAction(context_, action, draft);
+  };
+  UpdateTitle(title_id, apply_actions, std::move(done));
+}
+
+void ReplicaPlanner::RecordMove(const CopyMove& move, Completion<> done) {
+  // The plan knows only the damage that the catalog has recorded, and the nodes report it earlier.
+  const proto::TitleRecord& title = *context_.store.FindById(move.title_id);
+  const auto has_new_damage = [this](const proto::ReplicaRecord& replica) {
+    return IsServingUndamaged(replica) && !context_.IsIntact(replica);
+  };
+  if (move.source && move.target && GetCopy(title, *FindReplica(title, *move.source)).GetParts(has_new_damage).any()) {
+    return done({});
+  }
+  UpdateTitle(move.title_id, std::bind_front(ApplyMove, std::cref(context_), move), std::move(done));
 }
 
 }  // namespace stripecast

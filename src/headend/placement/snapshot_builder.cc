@@ -1,9 +1,16 @@
 #include "headend/placement/snapshot_builder.h"
 
-#include "base/time.h"
-#include "erasure/reconstruction_plan.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
+namespace {
+
+// See Preparation::bitrate. A part that was lost together with etcd has no duration.
+double GetCrowdBitrate(const proto::RenditionInfo& storage) {
+  return storage.duration_us() == 0 ? 0 : GetMeanBitrate(storage) + storage.stripe_bits_per_second_deviation();
+}
+
+}  // namespace
 
 SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index,
                                  CostModel cost_model)
@@ -15,60 +22,80 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     snapshot_.reclaiming_bytes += index.GetGroupContents(group_index).reclaiming_bytes;
     snapshot_.groups.resize(group_index + 1);
     GroupSnapshot& group = snapshot_.groups.back();
-    group.group_size = space.scheme.group_size();
     group.is_healthy = space.refusal_cause.empty();
     group.writable_bytes = space.accepts_copies ? space.free_bytes : 0;
     group.total_bytes = space.is_readable ? space.total_bytes : 0;
     group.unused_bytes = space.free_bytes + index.GetGroupContents(group_index).reclaiming_bytes;
-    group.level_costs.resize(cost_model.has_mirrors ? space.scheme.GetMaxMirrorLevel() + 1 : 1);
-    for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
-      group.level_costs[level] = GetDegradedCost(space.scheme, level, cost_model.viewer_xor).transfer_count;
-    }
+    group.level_costs = cost_model.GetLevelCosts(space.scheme);
   }
-  for (const auto& [id, title] : index.pending_replicas()) {
-    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-    if (!groups.contains(replica.info().group())) continue;
-    GroupSnapshot& group = snapshot_.groups[replica.info().group()];
+  // The copies that operators have asked for are outside the budget.
+  snapshot_.stored_bytes -= std::min(snapshot_.stored_bytes, index.totals().prepared_copy_bytes);
+  CountPendingWrites();
+}
+
+void SnapshotBuilder::CountPendingWrites() {
+  std::set<std::pair<uint64_t, GroupIndex>> active_copies;
+  for (const auto& [id, pending] : index_.pending_replicas()) {
+    const proto::ReplicaRecord& replica = *pending.record;
+    const GroupIndex index = replica.info().group();
+    if (!groups_.contains(index)) continue;
     if (IsMove(replica)) {
-      snapshot_.reclaiming_bytes += GetStoredBytes(*FindRendition(*title, replica), GetPlannedMirrorLevel(replica));
+      snapshot_.reclaiming_bytes += GetStoredBytes(*FindStorageInfo(*pending.title, replica),
+                                                   GetPlannedMirrorLevel(replica), GetErasureScheme(replica.info()));
     } else if (IsCopying(replica)) {
-      ++group.active_copy_count;
+      if (active_copies.emplace(pending.title->title_id(), index).second) ++snapshot_.groups[index].active_copy_count;
     } else if (IsWriting(replica)) {
-      snapshot_.stored_bytes -= replica.write().estimated_bytes();  // An ingest is not in title_bytes either.
+      // An ingest is not in title_bytes either.
+      snapshot_.stored_bytes -= std::min(snapshot_.stored_bytes, replica.write().estimated_bytes());
     } else if (replica.target_mirror_level() != 0) {
-      ++group.active_mirror_count;
+      ++snapshot_.groups[index].active_mirror_count;
     }
   }
 }
 
 void SnapshotBuilder::AddDemand(const proto::GroupDemand& demand) {
   if (!groups_.contains(demand.group())) return;
-  snapshot_.groups[demand.group()].capacity = demand.capacity_bits_per_second();
-  snapshot_.groups[demand.group()].is_limited_by_backlog = demand.is_limited_by_backlog();
+  GroupSnapshot& group = snapshot_.groups[demand.group()];
+  group.capacity = demand.capacity_bits_per_second();
+  group.is_limited_by_backlog = demand.is_limited_by_backlog();
+  group.unlisted_bitrate = demand.unlisted_bits_per_second();
+  group.unlisted_load = demand.unlisted_load();
+  group.unlisted_demand = demand.unlisted_demand();
   for (const proto::ReplicaDemand& entry : demand.replicas()) {
-    const ReplicaId id{entry.replica_id()};
-    const proto::TitleRecord* title = index_.FindByReplica(id);
-    RenditionSnapshot* rendition =
-        title == nullptr ? nullptr : AddRendition(*title, FindReplica(*title, id)->info().rendition());
-    if (rendition == nullptr) continue;
-    rendition->demand += entry.admitted_bits_per_second() + entry.refused_bits_per_second();
-    const auto replica = std::ranges::find(rendition->replicas, demand.group(), &ReplicaSnapshot::group);
-    if (replica != rendition->replicas.end()) replica->admitted_bitrate += entry.admitted_bits_per_second();
+    const IndexedReplica replica = index_.FindReplica(ReplicaId{entry.replica_id()});
+    TitleSnapshot* title = replica.title == nullptr ? nullptr : AddTitle(*replica.title);
+    if (title == nullptr) continue;
+    // The viewers of a replaced version predict those of the part with the same index in its successor.
+    const auto part = std::ranges::find(title->parts, GetPartIndex(*replica.record), &PartSnapshot::index);
+    if (part == title->parts.end()) continue;
+    part->demand += entry.admitted_bits_per_second() + entry.refused_bits_per_second();
+    const auto copy = std::ranges::find(title->copies, demand.group(), &CopySnapshot::group);
+    if (copy == title->copies.end()) continue;
+    copy->replicas[part - title->parts.begin()].admitted_bitrate += entry.admitted_bits_per_second();
   }
 }
 
-void SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
-  for (const auto& replica : title.replicas()) AddRendition(title, replica.info().rendition());
+void SnapshotBuilder::AddIdleTitle(const proto::TitleRecord& title) {
+  const auto is_addition = [&title](const proto::ReplicaRecord& replica) {
+    return replica.info().mirror_level() != 0 || replica.info().group() != title.replicas(0).info().group();
+  };
+  if (std::ranges::any_of(title.replicas(), is_addition)) AddTitle(title);
 }
 
 void SnapshotBuilder::AddPreparation(const proto::TitleRecord& title) {
-  Preparation preparation{TitleId{title.title_id()}, title.prepared_viewer_count()};
-  for (const proto::RenditionInfo& info : FindCurrentVersion(title)->renditions()) {
-    const RenditionSnapshot* rendition = AddRendition(title, preparation.rendition_indexes.size());
-    if (rendition == nullptr) return;
-    preparation.rendition_indexes.push_back(rendition - snapshot_.renditions.data());
-    const double mean_bitrate = 8 * static_cast<double>(info.data_bytes()) / ToSeconds(Duration(info.duration_us()));
-    preparation.bitrate = std::max(preparation.bitrate, mean_bitrate + info.stripe_bits_per_second_deviation());
+  const TitleSnapshot* added = AddTitle(title);
+  if (added == nullptr) return;
+  Preparation preparation{static_cast<size_t>(added - snapshot_.titles.data()), title.prepared_viewer_count()};
+  const proto::TitleInfo& version = *FindCurrentVersion(title);
+  for (const proto::RenditionInfo& rendition : version.renditions()) {
+    double bitrate = HasTracks(version) ? 0 : GetCrowdBitrate(rendition);
+    // A viewer plays the first track of the export with one of the others.
+    double audio_bitrate = 0;
+    for (int index = 0; index < rendition.export_tracks_size(); ++index) {
+      double& highest = index == 0 ? bitrate : audio_bitrate;
+      highest = std::max(highest, GetCrowdBitrate(GetStorageInfo(version, rendition.export_tracks(index))));
+    }
+    preparation.bitrate = std::max(preparation.bitrate, bitrate + audio_bitrate);
   }
   for (const proto::RefusedAddition& refusal : title.refused_additions()) {
     preparation.refused_levels.emplace_back(refusal.group(), refusal.mirror_level());
@@ -76,35 +103,49 @@ void SnapshotBuilder::AddPreparation(const proto::TitleRecord& title) {
   snapshot_.preparations.push_back(std::move(preparation));
 }
 
-RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title, uint32_t rendition) {
-  const std::pair key(TitleId{title.title_id()}, rendition);
-  if (const auto known = rendition_indexes_.find(key); known != rendition_indexes_.end()) {
-    return &snapshot_.renditions[known->second];
+TitleSnapshot* SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
+  const TitleId id{title.title_id()};
+  if (const auto known = title_indexes_.find(id); known != title_indexes_.end())
+    return &snapshot_.titles[known->second];
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  if (version == nullptr) return nullptr;
+  TitleSnapshot added{.title_id = id,
+                      .is_protected = title.prepared_viewer_count() != 0,
+                      .min_copy_count = std::max(title.prepared_copy_count(), 1U)};
+  const PartSet stored_parts = GetStoredParts(title);
+  for (const uint32_t part : ListCurrentParts(*version)) {
+    if (!stored_parts.test(part)) continue;
+    const proto::RenditionInfo& storage = GetStorageInfo(*version, part);
+    added.parts.push_back({part,
+                           storage.data_bytes(),
+                           storage.parity_bytes(),
+                           {storage.mirror_layer_bytes().begin(), storage.mirror_layer_bytes().end()}});
   }
-  RenditionSnapshot added{
-      .title_id = key.first, .rendition = rendition, .is_prepared = title.prepared_viewer_count() != 0};
-  for (const auto& replica : title.replicas()) {
-    if (replica.info().rendition() != rendition || !IsReplicaIntact(groups_, replica)) continue;
-    if (IsServing(replica)) {
-      const proto::RenditionInfo& info = *FindRendition(title, replica);
-      added.data_bytes = info.data_bytes();
-      added.parity_bytes = info.parity_bytes();
-      added.mirror_layer_bytes.assign(info.mirror_layer_bytes().begin(), info.mirror_layer_bytes().end());
-    } else if (!IsCopying(replica) || IsMove(replica)) {
+  bool has_serving_copy = false;
+  for (const TitleCopy& copy : ListActiveCopies(title)) {
+    const auto group = groups_.find(copy.group);
+    if (group == groups_.end() || !group->second.IsReadable() || copy.GetParts(IsMove).any()) continue;
+    added.copies.push_back(DescribeCopy(copy, added.parts));
+    has_serving_copy |= copy.GetParts(IsServing).any();
+  }
+  if (!has_serving_copy) return nullptr;
+  title_indexes_[id] = snapshot_.titles.size();
+  return &snapshot_.titles.emplace_back(std::move(added));
+}
+
+CopySnapshot SnapshotBuilder::DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts) const {
+  using State = ReplicaSnapshot::State;
+  CopySnapshot described{.group = copy.group, .is_copying = copy.GetParts(IsCopying).any()};
+  for (const PartSnapshot& part : parts) {
+    const proto::ReplicaRecord* replica = copy.FindPart(part.index);
+    if (replica == nullptr || !IsActive(*replica) || !IsReplicaIntact(groups_, *replica)) {
+      described.replicas.push_back({.state = State::kUnusable});
       continue;
     }
-    const bool is_busy = IsCopying(replica) || replica.target_mirror_level() != 0;
-    const bool has_dependent = std::ranges::any_of(title.replicas(), [&](const proto::ReplicaRecord& other) {
-      return &other != &replica && other.info().group() == replica.info().group() &&
-             (IsServing(other) || IsCopying(other)) &&
-             std::ranges::count(ListLowerRenditions(title, other.info().rendition()), rendition) != 0;
-    });
-    added.replicas.push_back(
-        {replica.info().group(), GetPlannedMirrorLevel(replica), is_busy, 0, has_dependent, IsCopying(replica)});
+    const bool is_busy = IsCopying(*replica) || replica->target_mirror_level() != 0;
+    described.replicas.push_back({GetPlannedMirrorLevel(*replica), is_busy ? State::kBusy : State::kIdle});
   }
-  if (added.data_bytes == 0) return nullptr;
-  rendition_indexes_[key] = snapshot_.renditions.size();
-  return &snapshot_.renditions.emplace_back(std::move(added));
+  return described;
 }
 
 }  // namespace stripecast

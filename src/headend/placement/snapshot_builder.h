@@ -2,18 +2,13 @@
 
 #include <map>
 
-#include "erasure/reconstruction_plan.h"
+#include "headend/catalog/title_copy.h"
+#include "headend/placement/cost_model.h"
 #include "headend/placement/demand.pb.h"
 #include "headend/placement/placement.h"
 #include "headend/placement/policy/snapshot.h"
 
 namespace stripecast {
-
-// What the cluster's reconstruction method lets the policy assume and build.
-struct CostModel {
-  ViewerXor viewer_xor = ViewerXor::kPrefix;
-  bool has_mirrors = true;
-};
 
 // Assembles the input of the demand policy. `groups` and `index` must not change during its lifetime.
 class SnapshotBuilder {
@@ -21,20 +16,22 @@ class SnapshotBuilder {
   SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index, CostModel cost_model);
 
   void AddDemand(const proto::GroupDemand& demand);
-  // Adds the renditions of `title` even if they have no demand.
-  void AddTitle(const proto::TitleRecord& title);
-  // Does nothing unless every rendition of `title` has an intact replica.
+  // Adds `title` even if it has no demand, if it has something to reclaim.
+  void AddIdleTitle(const proto::TitleRecord& title);
+  // Does nothing unless a copy of `title` is in a readable group.
   void AddPreparation(const proto::TitleRecord& title);
   DemandSnapshot TakeSnapshot() { return std::move(snapshot_); }
 
  private:
-  // Returns null if the rendition has no intact replica.
-  RenditionSnapshot* AddRendition(const proto::TitleRecord& title, uint32_t rendition);
+  // Returns null if no copy in a readable group serves.
+  TitleSnapshot* AddTitle(const proto::TitleRecord& title);
+  [[nodiscard]] CopySnapshot DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts) const;
+  void CountPendingWrites();
 
   const std::map<GroupIndex, GroupView>& groups_;
   const CatalogIndex& index_;
   DemandSnapshot snapshot_;
-  absl::flat_hash_map<std::pair<TitleId, uint32_t>, size_t> rendition_indexes_;
+  absl::flat_hash_map<TitleId, size_t> title_indexes_;
 };
 
 }  // namespace stripecast

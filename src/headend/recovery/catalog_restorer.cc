@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "headend/catalog/group_directory.h"
+#include "headend/catalog/marker_merge.h"
 #include "headend/recovery/marker_evidence.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"

@@ -99,12 +99,12 @@ Task<bool> IsWithdrawalStored(const CatalogContext& context, proto::GroupConfig 
 Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::TitleRecord& title,
                                  const proto::ReplicaRecord& replica) {
   std::vector<Task<>> checks;
-  for (const proto::ReplicaRecord* other : ListServingReplicas(title, replica.info().rendition())) {
+  for (const proto::ReplicaRecord* other : ListServingReplicas(title, GetPartIndex(replica))) {
     if (!context.IsIntact(*other)) continue;
     const proto::GroupConfig& group = context.cluster.FindGroup(other->info().group())->config;
     checks.push_back(CheckReplicaIsDurable(context.headend.rpc_client, group, GetReplicaId(*other)));
   }
-  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact replica");
+  Result<> result = MakeError(ErrorCode::kUnavailable, "its track or rendition has no other intact replica");
   for (const Task<>& check : checks) {
     if (!result) result = co_await check;
   }

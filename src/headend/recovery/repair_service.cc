@@ -114,14 +114,12 @@ proto::AlternateReplicas RepairService::LocateAlternates(const proto::ReplicaMar
   if (version == nullptr) return {};
   proto::AlternateReplicas alternates;
   alternates.set_are_exhausted(context_.store.CheckComplete().has_value());
-  const proto::TitleLocation location = context_.LocateVersion(*title, *version);
-  for (const proto::ReplicaLocation& other : location.replicas()) {
-    const proto::ReplicaInfo& replica = other.replica();
-    if (replica.rendition() != marker.replica().rendition() || replica.replica_id() == marker.replica().replica_id())
-      continue;
-    *alternates.add_replicas() = other;
-    if (!other.is_damaged() || !context_.cluster.FindGroup(replica.group())->IsReadable())
+  for (const auto* other : context_.RankReplicas(*title, version->version(), GetPartIndex(marker.replica()))) {
+    if (other->info().replica_id() == marker.replica().replica_id()) continue;
+    *alternates.add_replicas() = context_.LocateReplica(*other);
+    if (context_.IsIntact(*other) || !context_.cluster.FindGroup(other->info().group())->IsReadable()) {
       alternates.set_are_exhausted(false);
+    }
   }
   return alternates;
 }

@@ -13,6 +13,8 @@ namespace {
 
 const std::string kPath = "markers.log";
 constexpr std::string_view kFormat = "stripecast-markers";
+// Version 2 may have the markers of tracks, which a reader of version 1 would take for rendition 0.
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kMinObsoleteRecordCount = 1000;
 
 void AppendStampRecord(const proto::CatalogStamp& stamp, std::string& records) {
@@ -35,7 +37,7 @@ Task<> MarkerLog::LoadMarkers() {
     co_return {};
   }
   if (!bytes) co_return ForwardError(bytes);
-  const auto file = ParseRecordFile(bytes->span(), kFormat);
+  const auto file = ParseRecordFile(bytes->span(), kFormat, kFormatVersion);
   if (!file) co_return ForwardError(file);
   if (!file->is_intact) spdlog::warn("{} is torn or corrupt after {} records", kPath, file->records.size());
 
@@ -56,7 +58,9 @@ Task<> MarkerLog::LoadMarkers() {
   for (const auto& [id, loaded] : markers_) digest_ ^= HashMarker(loaded);
   record_count_ = file->records.size();
   file_length_ = bytes->size();
-  is_file_intact_ = file->is_intact && batch.empty();
+  // The next write converts a file of version 1.
+  is_file_intact_ =
+      file->is_intact && batch.empty() && AsText(bytes->span()).starts_with(EncodeFileHeader(kFormat, kFormatVersion));
   // The previous process may have ended between an append and its sync.
   co_return co_await CallAsync(&Disk::SyncFile, disk_, kPath);
 }
@@ -105,7 +109,7 @@ void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
     title.mutable_tracks()->DeleteSubrange(0, title.tracks_size());
     title.mutable_track_revisions()->DeleteSubrange(0, title.track_revisions_size());
   }
-  // A torn write must not leave the markers of only some renditions of a title.
+  // A torn write must not leave the markers of only some replicas of a copy.
   if (last_unwritten_marker_) {
     last_unwritten_marker_->set_is_continued(true);
     AppendRecord(last_unwritten_marker_->SerializeAsString(), unwritten_records_);
@@ -142,7 +146,7 @@ Task<> MarkerLog::WriteRecords(Completion<> done) {
 }
 
 Task<> MarkerLog::RewriteFile() {
-  std::string file = EncodeFileHeader(kFormat);
+  std::string file = EncodeFileHeader(kFormat, kFormatVersion);
   AppendStampRecord(stamp_, file);
   for (const auto& [id, marker] : markers_) AppendRecord(marker.SerializeAsString(), file);
   record_count_ = markers_.size();

@@ -31,9 +31,8 @@ from tests.support.media_files import generate_film
 from tests.support.players import Player
 from tests.support.polling import wait_until
 from tests.support.position_files import add_archived_positions
-from tests.support.split_titles import ingest_split_title
 from tests.support.tcp_proxies import relay_etcd_connection
-from tests.support.title_transfers import ingest_title
+from tests.support.title_transfers import ingest_two_renditions, ingest_title
 from tests.support.wall_clock import install_wall_clock
 
 
@@ -324,13 +323,13 @@ def test_position_lists_last_thirty_days(start_cluster):
 
 @pytest.mark.long
 def test_position_lists_include_long_playing_stream(start_cluster):
-    """A rebalance has put the title's renditions in two groups. The customer starts it on the gateway and continues
-    with `play --resume`, which uses one group. The other group's reservation lapses after 30 s.
+    """The customer starts a title with two renditions on the gateway and continues with `play --resume`, for longer
+    than an unused reservation lasts.
     Expected: the account's streams list the stream while it plays, and a later admission with max_streams=1 revokes
     it.
     """
-    cluster = start_cluster(spares=8)
-    ingest_split_title(cluster, "film", 120)
+    cluster = start_cluster(spares=0)
+    ingest_two_renditions(cluster, "film", 120)
     link = sign_link(cluster, title="film", account="customer", max_streams=1)
     stream_id = open_link(cluster, link).report_position(10, "paused")
     player = Player(cluster, "--resume", stream_id)

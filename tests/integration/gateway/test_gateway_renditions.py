@@ -1,4 +1,4 @@
-"""One playback is one stream in all of its renditions, also when their replicas are in different groups."""
+"""One playback is one stream in all of its renditions."""
 
 import time
 from pathlib import Path
@@ -21,16 +21,11 @@ from tests.support.polling import wait_until
 from tests.support.stream_records import sum_metric
 
 
-@pytest.fixture(params=[1, 2], ids=["one_group", "two_groups"])
-def ladder_cluster(request: pytest.FixtureRequest, start_cluster: StartCluster, make_film: MakeFilm) -> LocalCluster:
+@pytest.fixture
+def ladder_cluster(start_cluster: StartCluster, make_film: MakeFilm) -> LocalCluster:
     """Has "film" with 0.7 Mbit/s as rendition 0 and 2 Mbit/s as rendition 1."""
-    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=3, gateways=2, link_mbit=40)
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=0, gateways=2, link_mbit=40)
     ingest_film(cluster, make_film(bitrate_mbit=0.7), make_film(bitrate_mbit=2))
-    if request.param == 2:
-        cluster.run("groups", "add")
-        cluster.run("groups", "rebalance", "--wait")
-    replicas = cluster.request("GET", "/v1/titles/film").json["replicas"]
-    assert len(replicas) == 2 and len({replica["replica"]["group"] for replica in replicas}) == request.param
     return cluster
 
 

@@ -27,7 +27,6 @@ from tests.support.http_requests import assert_all_succeed, format_response, sen
 from tests.support.load_balancer import run_load_balancer
 from tests.support.media_files import encode_constant_rate_film, encode_test_pattern, generate_film, run_ffmpeg
 from tests.support.polling import poll_until, sleep_until, wait_until
-from tests.support.split_titles import ingest_split_title, rebalance_split_title
 from tests.support.subtitled_titles import ingest_subtitled_title
 from tests.support.tcp_proxies import restart_gateway_with_proxy
 from tests.support.title_transfers import ingest_title, ingest_two_renditions
@@ -219,18 +218,19 @@ def test_playback_availability_holds_for_resume_on_other_gateway(start_cluster, 
 
 
 def test_playback_availability_holds_after_drain(start_cluster):
-    """A rebalance has put the two renditions in two groups, and the group of the low one is draining. Each of 24
+    """The group of a title with two renditions is draining, and its move is complete. Each of 24
     players reports `stopped`, and requests a segment 0 to 0.15 s later, which admits its stream again. It then
     retries every 5 s.
     Expected: every playback gets its segment within 60 s.
     """
     cluster = start_cluster(groups=2, headends=2, spares=0)
-    low_group, high_group = rebalance_split_title(cluster, "film")
+    ingest_two_renditions(cluster, "film", 40)
+    source_group = map_rendition_groups(cluster, "film")[0][1]
     playbacks = [start_playback(cluster, "film") for _ in range(24)]
     for playback in playbacks:
         playback.report_position(5, "paused")
-    cluster.run("groups", "drain", low_group)
-    wait_until(lambda: (0, high_group) in map_rendition_groups(cluster, "film"), "copy of the low rendition", 30)
+    cluster.run("groups", "drain", source_group)
+    wait_until(lambda: (0, 1 - source_group) in map_rendition_groups(cluster, "film"), "a copy", 30)
     time.sleep(1)
     for index, playback in enumerate(playbacks):
         playback.report_position(5, "stopped")
@@ -246,13 +246,11 @@ def test_playback_availability_holds_after_drain(start_cluster):
 
 @pytest.mark.long
 def test_playback_availability_returns_despite_retries(start_cluster):
-    """The title's renditions are in two groups. The player pauses, the gateway restarts, and the title is replaced.
-    The lower rendition's reservation lapses, and its replica is removed. Each retry then renews the other group's
-    reservation, so the stream is never admitted anew, and never gets the 404 that makes a player resume it.
+    """The player of a title with two renditions pauses, the gateway restarts, and the title is replaced.
     Expected: within 50 s of retries, a segment request gets 200 (or at least 404).
     """
-    cluster = start_cluster(spares=8)
-    ingest_split_title(cluster, "film", 60)
+    cluster = start_cluster(spares=0)
+    ingest_two_renditions(cluster, "film", 60)
     playback = open_link(cluster, sign_link(cluster, title="film"))
     playback.report_position(1, "paused")
     time.sleep(2)

@@ -19,7 +19,6 @@ from tests.support.gateway_playback import LinkPlayback, open_link, sign_link, s
 from tests.support.http_requests import RequestFailed, assert_all_succeed, format_response, send_request
 from tests.support.media_files import generate_film
 from tests.support.polling import poll_until, sleep_until, wait_until
-from tests.support.split_titles import ingest_split_title
 from tests.support.title_transfers import ingest_title, ingest_two_renditions
 
 
@@ -196,14 +195,14 @@ def test_playback_pauses_survive_playlist_request(start_cluster):
 
 @pytest.mark.long
 def test_playback_pauses_keep_reservation(start_cluster):
-    """Two playbacks are affected: one whose renditions a rebalance has put in two groups, and one that resumes a
+    """Two playbacks are affected: one of a title with two renditions, and one that resumes a
     stream that the backend admitted without a link. Both pause, the gateway restarts, and 45 s later other viewers
     fill the groups.
     Expected: both playbacks get their next segment.
     """
     duration_s = 100
-    cluster = start_cluster({"headend.catalog.mirrors": "off"}, spares=8, link_mbit=30)
-    ingest_split_title(cluster, "split", duration_s)
+    cluster = start_cluster({"headend.catalog.mirrors": "off"}, groups=2, spares=0, link_mbit=30)
+    ingest_two_renditions(cluster, "ladder", duration_s)
     ingest_title(cluster, "single", generate_film(cluster, "single.mp4", duration_s, 1.2, 2))
     filler_film, fillers = generate_film(cluster, "filler.mp4", duration_s, 0.3, 3), {}
     for index in range(8):
@@ -215,7 +214,7 @@ def test_playback_pauses_keep_reservation(start_cluster):
     grant = call_required_api(cluster, "POST", "/v1/streams", {"title": "single", "account": "customer"})
     reference = open_link(cluster, link, title="single")
     playbacks = {
-        "renditions in two groups": open_link(cluster, link, title="split"),
+        "two renditions": open_link(cluster, link, title="ladder"),
         "resumed stream of the backend": open_link(cluster, link, title="single", stream_id=grant["stream_id"]),
     }
     for playback in [reference, *playbacks.values()]:

@@ -32,8 +32,8 @@ from tests.support.media_files import generate_film
 from tests.support.players import TimedPlayer
 from tests.support.polling import poll_until, wait_until
 from tests.support.position_files import add_archived_positions, encode_position_frame
-from tests.support.split_titles import rebalance_split_title
-from tests.support.title_transfers import ingest_title
+from tests.support.title_replicas import list_replicas
+from tests.support.title_transfers import ingest_two_renditions, ingest_title
 
 # The encoding of PositionFrame.catch_up_mark, up to the value of its last field.
 MARK_PATTERN = re.compile(rb"(\x22.\x09.{8}\x10[\x80-\xff]*[\x00-\x7f]\x18.\x20)\x01", re.DOTALL)
@@ -41,14 +41,15 @@ MARK_PATTERN = re.compile(rb"(\x22.\x09.{8}\x10[\x80-\xff]*[\x00-\x7f]\x18.\x20)
 
 @pytest.mark.long
 def test_resumes_succeed_after_drain(start_cluster):
-    """A rebalance has put the two renditions in two groups. After 200 playbacks have stopped, the group of the high
-    rendition is drained. Each stream is then resumed once on the gateway. No process fails.
+    """After 200 playbacks of a title with two renditions have stopped, its group
+    is drained. Each stream is then resumed once on the gateway. No process fails.
     Expected: every resume succeeds.
     """
     cluster = start_cluster(groups=2, headends=2, spares=0)
-    _, high_group = rebalance_split_title(cluster, "film")
+    ingest_two_renditions(cluster, "film", 40)
+    source_group = list_replicas(cluster, "film")[0]["group"]
     stream_ids, errors = [start_playback(cluster, "film").report_position(11, "stopped") for _ in range(200)], []
-    cluster.run("groups", "drain", high_group, "--wait")
+    cluster.run("groups", "drain", source_group, "--wait")
     time.sleep(2)
     for stream_id in stream_ids:
         time.sleep(0.2)

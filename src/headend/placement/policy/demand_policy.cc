@@ -23,7 +23,7 @@ PreparationStatus GetPreparationStatus(const PolicySettings& settings, DemandSna
   Plan plan{.settings = settings, .snapshot = std::move(snapshot)};
   for (const Preparation& preparation : plan.snapshot.preparations) {
     PreparationStatus status = PlanPreparation(plan, preparation);
-    if (preparation.title_id == title_id) return status;
+    if (plan.snapshot.titles[preparation.title_index].title_id == title_id) return status;
   }
   return {};
 }

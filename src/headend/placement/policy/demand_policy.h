@@ -16,17 +16,19 @@ struct PolicySettings {
 struct PreparationStatus {
   // The viewers that fit beside the present viewers of other titles, once no replica is pending.
   uint32_t viewer_capacity = 0;
-  // The groups that have, or are getting, every rendition.
+  // The groups that have, or are getting, a complete copy.
   std::vector<GroupIndex> groups;
   // Replicas in those groups that are being copied or are getting layers.
   uint32_t pending_replica_count = 0;
+  // Set by ReplicaPlanner: the size of `groups` once no replica is pending.
+  uint32_t copy_count = 0;
 };
 
-// Decides which replicas and mirror layers to add and to reclaim. Prepared titles first get what their audiences need,
+// Decides which copies and mirror layers to add and to reclaim. Prepared titles first get what their audiences need,
 // whatever the budget, and lose nothing. It adds nothing else while every group is expected to be lightly loaded.
 // Otherwise, in this order:
 //
-// 1. While the forecast load is uneven, it copies the rendition with the most arriving bitrate per byte from the most
+// 1. While the forecast load is uneven, it copies the title with the most arriving bitrate per byte from the most
 //    utilized group to the least utilized. A copy that prevents refusals may exceed the budget.
 // 2. It adds the mirror layers that save the most degraded traffic per byte. The budget for them is released in
 //    proportion to the load, because early demand figures are noisy and reservations pin what has been built.

@@ -17,6 +17,12 @@ ClusterModel RunModel(const ModelSettings& settings, int duration_s = 60) {
   return model;
 }
 
+// Returns a title of 70 bytes with one part, in group 0.
+TitleSnapshot MakeTitle(double admitted_bitrate, double demand) {
+  return {.parts = {{.data_bytes = 70, .parity_bytes = 10, .demand = demand}},
+          .copies = {{.replicas = {{.admitted_bitrate = admitted_bitrate}}}}};
+}
+
 TEST(DemandPolicyTest, FillsEveryGroupWithinTheBudget) {
   for (const uint64_t seed : {1, 2, 3}) {
     const ClusterModel model = RunModel({.seed = seed});
@@ -58,11 +64,10 @@ TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefuse
   const auto plan_actions = [](double admitted_bitrate, double demand) {
     const GroupSnapshot group{
         .capacity = 1000, .level_costs = {1.4, 1.2, 1}, .is_healthy = true, .writable_bytes = 1000};
-    const RenditionSnapshot rendition{
-        .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = admitted_bitrate}}, .demand = demand};
+    const TitleSnapshot title = MakeTitle(admitted_bitrate, demand);
     return PlanForDemand(
         {kModelStorageBudget},
-        {.groups = {group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 100});
+        {.groups = {group}, .titles = {title}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 100});
   };
   const auto actions = plan_actions(450, 600);
   ASSERT_EQ(actions.size(), 1);
@@ -80,15 +85,13 @@ TEST(DemandPolicyTest, AdditionsWithinTheBudgetYieldDiskSpaceToTitles) {
                               .writable_bytes = unused_bytes,
                               .total_bytes = 10'000,
                               .unused_bytes = unused_bytes};
-    const RenditionSnapshot rendition{.data_bytes = 70,
-                                      .parity_bytes = 10,
-                                      .replicas = {{.mirror_level = 1, .admitted_bitrate = demand}},
-                                      .demand = demand,
-                                      .recent_peak_demand = demand,
-                                      .is_reclaimable = true};
+    TitleSnapshot title = MakeTitle(demand, demand);
+    title.copies[0].replicas[0].mirror_level = 1;
+    title.parts[0].recent_peak_demand = demand;
+    title.is_reclaimable = true;
     const auto actions = PlanForDemand(
         {kModelStorageBudget},
-        {.groups = {group}, .renditions = {rendition}, .title_bytes = 7000, .base_bytes = 8000, .stored_bytes = 8010});
+        {.groups = {group}, .titles = {title}, .title_bytes = 7000, .base_bytes = 8000, .stored_bytes = 8010});
     return actions.empty() ? 1 : actions.front().mirror_level;
   };
   EXPECT_EQ(plan_level(3000, 0), 1);
@@ -103,10 +106,9 @@ TEST(DemandPolicyTest, CopiesFromAGroupThatTheForecastLimitsBelowItsCapacity) {
     const GroupSnapshot idle_group{.capacity = 1000, .is_healthy = true, .writable_bytes = 1000};
     GroupSnapshot busy_group = idle_group;
     busy_group.is_limited_by_backlog = is_limited_by_backlog;
-    const RenditionSnapshot rendition{
-        .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = 500}}, .demand = 550};
+    const TitleSnapshot title = MakeTitle(/*admitted_bitrate=*/500, /*demand=*/550);
     return PlanForDemand({kModelStorageBudget}, {.groups = {busy_group, idle_group},
-                                                 .renditions = {rendition},
+                                                 .titles = {title},
                                                  .title_bytes = 70,
                                                  .base_bytes = 80,
                                                  .stored_bytes = 80});
@@ -121,9 +123,8 @@ TEST(DemandPolicyTest, CopiesFromAGroupThatTheForecastLimitsBelowItsCapacity) {
 // Returns a snapshot at its budget, in which one title makes all the load of group 0, and group 1 is idle.
 DemandSnapshot MakeCrowdSnapshot(double admitted_bitrate, double demand) {
   const GroupSnapshot group{.capacity = 1000, .level_costs = {1.4, 1.2, 1}, .is_healthy = true, .writable_bytes = 1000};
-  const RenditionSnapshot rendition{
-      .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = admitted_bitrate}}, .demand = demand};
-  return {.groups = {group, group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 96};
+  const TitleSnapshot title = MakeTitle(admitted_bitrate, demand);
+  return {.groups = {group, group}, .titles = {title}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 96};
 }
 
 TEST(DemandPolicyTest, CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers) {
@@ -141,6 +142,58 @@ TEST(DemandPolicyTest, ExceedsTheBudgetForAGroupWhoseCapacityHasFallenButNotForM
   const auto actions = PlanForDemand({kModelStorageBudget}, snapshot);
   ASSERT_EQ(actions.size(), 1);
   EXPECT_EQ(actions.front().kind, Kind::kCopy);
+}
+
+// Returns a title in group 0 with video tracks of 700 and 350 bytes and an audio track of 70, with these demands.
+TitleSnapshot MakeLadder(std::array<double, 3> demands) {
+  TitleSnapshot title{.copies = {CopySnapshot()}, .is_reclaimable = true};
+  for (const uint64_t data_bytes : {700, 350, 70}) {
+    const auto index = static_cast<uint32_t>(title.parts.size());
+    title.parts.push_back({index, data_bytes, data_bytes / 7, {}, demands.at(index), demands.at(index)});
+    title.copies[0].replicas.push_back({.admitted_bitrate = demands.at(index)});
+  }
+  return title;
+}
+
+TEST(DemandPolicyTest, LayersGoToTheTracksThatAreWatched) {
+  const GroupSnapshot group{.capacity = 1000, .level_costs = {1.4, 1.2, 1.1, 1}, .writable_bytes = 10'000};
+  const DemandSnapshot snapshot{.groups = {group},
+                                .titles = {MakeLadder({600, 10, 60})},
+                                .title_bytes = 1120,
+                                .base_bytes = 1280,
+                                .stored_bytes = 1280};
+  std::map<uint32_t, uint32_t> levels;
+  for (const PolicyAction& action : PlanForDemand({1620.0 / 1120}, snapshot)) levels[action.part] = action.mirror_level;
+  EXPECT_EQ(levels, (std::map<uint32_t, uint32_t>{{0, 3}, {2, 3}}));
+}
+
+TEST(DemandPolicyTest, ACopyHasEveryTrackAndIsRetiredAsAWhole) {
+  const GroupSnapshot group{.capacity = 1000, .is_healthy = true, .writable_bytes = 10'000};
+  DemandSnapshot snapshot{.groups = {group, group},
+                          .titles = {MakeLadder({900, 0, 90})},
+                          .title_bytes = 1120,
+                          .base_bytes = 1280,
+                          .stored_bytes = 1280};
+  const auto is_copy_of = [](uint32_t part) { return testing::FieldsAre(Kind::kCopy, TitleId{}, part, 1, 0); };
+  EXPECT_THAT(PlanForDemand({3}, snapshot), testing::ElementsAre(is_copy_of(0), is_copy_of(1), is_copy_of(2)));
+  snapshot.titles[0].copies[0].replicas[1].state = ReplicaSnapshot::State::kUnusable;
+  EXPECT_THAT(PlanForDemand({3}, snapshot), testing::IsEmpty());
+
+  snapshot.titles = {MakeLadder({0, 0, 0})};
+  snapshot.titles[0].copies.push_back({1, snapshot.titles[0].copies[0].replicas});
+  snapshot.stored_bytes *= 2;
+  EXPECT_THAT(PlanForDemand({kModelStorageBudget}, snapshot),
+              testing::ElementsAre(testing::FieldsAre(Kind::kRetire, TitleId{}, 0, 1, 0)));
+  snapshot.titles[0].min_copy_count = 2;
+  EXPECT_THAT(PlanForDemand({kModelStorageBudget}, snapshot), testing::IsEmpty());
+}
+
+TEST(DemandPolicyTest, TheLoadOfOmittedTitlesCounts) {
+  DemandSnapshot snapshot = MakeCrowdSnapshot(/*admitted_bitrate=*/100, /*demand=*/100);
+  EXPECT_THAT(PlanForDemand({3}, snapshot), testing::IsEmpty());
+  snapshot.groups[0].unlisted_bitrate = snapshot.groups[0].unlisted_demand = 500;
+  snapshot.groups[0].unlisted_load = 700;
+  EXPECT_EQ(PlanForDemand({3}, snapshot).at(0).kind, Kind::kCopy);
 }
 
 TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "erasure/replica_size.h"
@@ -25,14 +26,39 @@ struct BlockedAddition {
   uint64_t byte_count = 0;
 };
 
-inline uint64_t GetReplicaBytes(const RenditionSnapshot& rendition, uint32_t mirror_level) {
-  return rendition.data_bytes + rendition.parity_bytes +
-         SumMirrorBytes(rendition.mirror_layer_bytes, rendition.parity_bytes, mirror_level);
+inline uint64_t GetReplicaBytes(const PartSnapshot& part, uint32_t mirror_level) {
+  return part.data_bytes + part.parity_bytes + SumMirrorBytes(part.mirror_layer_bytes, part.parity_bytes, mirror_level);
 }
 
 // Returns the bytes of the layers above `low_level`, up to `high_level`.
-inline uint64_t GetLayerBytes(const RenditionSnapshot& rendition, uint32_t low_level, uint32_t high_level) {
-  return GetReplicaBytes(rendition, std::max(low_level, high_level)) - GetReplicaBytes(rendition, low_level);
+inline uint64_t GetLayerBytes(const PartSnapshot& part, uint32_t low_level, uint32_t high_level) {
+  return GetReplicaBytes(part, std::max(low_level, high_level)) - GetReplicaBytes(part, low_level);
+}
+
+inline uint64_t GetCopyBytes(const TitleSnapshot& title, const CopySnapshot& copy) {
+  uint64_t byte_count = 0;
+  for (size_t part = 0; part < title.parts.size(); ++part) {
+    byte_count += GetReplicaBytes(title.parts[part], copy.replicas[part].mirror_level);
+  }
+  return byte_count;
+}
+
+// Returns a copy that is being written to `group`, with `mirror_level` for each part.
+inline CopySnapshot MakeNewCopy(const TitleSnapshot& title, GroupIndex group, uint32_t mirror_level) {
+  return {group, std::vector(title.parts.size(), ReplicaSnapshot{mirror_level, ReplicaSnapshot::State::kBusy}), true};
+}
+
+inline bool IsUsable(const CopySnapshot& copy) {
+  return std::ranges::count(copy.replicas, ReplicaSnapshot::State::kUnusable, &ReplicaSnapshot::state) == 0;
+}
+
+// Returns whether each part has a usable replica, so that a further copy can be made.
+inline bool HasSources(const TitleSnapshot& title) {
+  return std::ranges::all_of(std::views::iota(size_t{0}, title.parts.size()), [&](size_t part) {
+    return std::ranges::any_of(title.copies, [&](const CopySnapshot& copy) {
+      return copy.replicas[part].state != ReplicaSnapshot::State::kUnusable;
+    });
+  });
 }
 
 struct Plan {
@@ -51,39 +77,39 @@ struct Plan {
     snapshot.groups[group].writable_bytes -= byte_count;
     snapshot.stored_bytes += byte_count;
   }
-  void AddAction(PolicyAction::Kind kind, const RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
-    actions.push_back({kind, rendition.title_id, rendition.rendition, replica.group, replica.mirror_level});
+  void AddAction(PolicyAction::Kind kind, const TitleSnapshot& title, const CopySnapshot& copy, size_t part) {
+    actions.push_back({kind, title.title_id, title.parts[part].index, copy.group, copy.replicas[part].mirror_level});
   }
-  void AddCopy(RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
-    rendition.replicas.emplace_back(replica).is_copying = true;
-    ++snapshot.groups[replica.group].active_copy_count;
-    SpendBytes(replica.group, GetReplicaBytes(rendition, replica.mirror_level));
-    AddAction(PolicyAction::Kind::kCopy, rendition, replica);
+  void AddCopy(TitleSnapshot& title, const CopySnapshot& copy) {
+    title.copies.push_back(copy);
+    ++snapshot.groups[copy.group].active_copy_count;
+    SpendBytes(copy.group, GetCopyBytes(title, copy));
+    for (size_t part = 0; part < title.parts.size(); ++part) AddAction(PolicyAction::Kind::kCopy, title, copy, part);
   }
 
   PolicySettings settings;
   // Reflects the additions in `actions`.
   DemandSnapshot snapshot;
+  // By the streams that are admitted now, before any addition.
+  std::vector<double> current_utilizations = GetCurrentUtilizations(snapshot);
   LoadForecast forecast;
   std::vector<BlockedAddition> blocked_additions;
   std::vector<PolicyAction> actions;
 };
 
-// Returns the value of an extra replica that serves `bitrate`, on the scale of the values of mirror layers.
-inline double GetReplicaValue(double bitrate, uint64_t byte_count) {
+// Returns the value of an extra copy that serves `bitrate`, on the scale of the values of mirror layers.
+inline double GetCopyValue(double bitrate, uint64_t byte_count) {
   constexpr double kEquivalentCostSaving = 0.2;
   return bitrate * kEquivalentCostSaving / static_cast<double>(byte_count);
 }
 
-// Returns whether viewers of `rendition` are refused while `replica` makes most of the `utilization` of its group.
-inline bool HasRefusedCrowd(const DemandSnapshot& snapshot, const RenditionSnapshot& rendition,
-                            const ReplicaSnapshot& replica, double utilization) {
+// Returns whether viewers of `title` are refused while `copy` makes most of the `utilization` of its group.
+inline bool HasRefusedCrowd(const DemandSnapshot& snapshot, const TitleSnapshot& title, const CopySnapshot& copy,
+                            double utilization) {
   constexpr double kMinRefusedShare = 0.002;  // Of the group's capacity.
-  double refused_bitrate = rendition.demand;
-  for (const ReplicaSnapshot& other : rendition.replicas) refused_bitrate -= other.admitted_bitrate;
-  const double capacity = snapshot.groups[replica.group].capacity;
-  return refused_bitrate > kMinRefusedShare * capacity &&
-         replica.admitted_bitrate * GetReplicaCost(snapshot, replica) > utilization * capacity / 2;
+  const double capacity = snapshot.groups[copy.group].capacity;
+  return GetAdmittedLoad(snapshot, copy) > utilization * capacity / 2 &&
+         GetDemand(title) - GetAdmittedBitrate(title) > kMinRefusedShare * capacity;
 }
 
 PreparationStatus PlanPreparation(Plan& plan, const Preparation& preparation);

@@ -14,73 +14,83 @@ constexpr double kMinImbalance = 0.01;
 // A copy may exceed the budget if its source will be full while its target has at most this share of that load.
 constexpr double kUrgentUtilizationRatio = 0.9;
 
-struct Copy {
-  size_t rendition_index = 0;
-  GroupIndex source = 0;
-  ReplicaSnapshot replica;
-  uint64_t byte_count = 0;
+struct Candidate {
+  size_t title_index = 0;
+  size_t source_index = 0;  // In the title's copies.
+  CopySnapshot copy;
+  double source_utilization = 0;
   double value = 0;
 };
 
-std::optional<GroupIndex> ChooseTarget(const Plan& plan, const RenditionSnapshot& rendition, GroupIndex source,
-                                       uint64_t byte_count) {
+// Returns the least utilized group that can take a copy with the mirror levels of `source`, and that copy.
+std::optional<CopySnapshot> ChooseTarget(const Plan& plan, const TitleSnapshot& title, const CopySnapshot& source) {
+  const uint64_t byte_count = GetCopyBytes(title, source);
   std::optional<GroupIndex> target;
   for (GroupIndex index = 0; index < plan.snapshot.groups.size(); ++index) {
     const GroupSnapshot& group = plan.snapshot.groups[index];
-    if (group.capacity > 0 && group.group_size == plan.snapshot.groups[source].group_size &&
-        group.writable_bytes >= byte_count && group.active_copy_count < kMaxActiveCopiesPerGroup &&
+    if (group.capacity > 0 && group.writable_bytes >= byte_count &&
+        group.active_copy_count < kMaxActiveCopiesPerGroup &&
         (!target || plan.forecast.utilizations[index] < plan.forecast.utilizations[*target]) &&
-        std::ranges::count(rendition.replicas, index, &ReplicaSnapshot::group) == 0) {
+        std::ranges::count(title.copies, index, &CopySnapshot::group) == 0) {
       target = index;
     }
   }
-  return target;
+  if (!target) return std::nullopt;
+  CopySnapshot copy = MakeNewCopy(title, *target, /*mirror_level=*/0);
+  const auto max_level = static_cast<uint32_t>(plan.snapshot.groups[*target].level_costs.size() - 1);
+  for (size_t part = 0; part < title.parts.size(); ++part) {
+    copy.replicas[part].mirror_level = std::min(source.replicas[part].mirror_level, max_level);
+  }
+  return copy;
 }
 
 // Returns the most valuable copy out of the most utilized group that is above the limit and has a useful copy.
-std::optional<Copy> ChooseCopy(const Plan& plan) {
+std::optional<Candidate> ChooseCopy(const Plan& plan) {
   const std::vector<double>& utilizations = plan.forecast.utilizations;
   const double mean = plan.forecast.mean_utilization;
   const double limit = std::max({kBusyUtilization, mean + ((1 - mean) * kHeadroomShare), mean * (1 + kMinImbalance)});
-  std::optional<Copy> best;
-  for (size_t index = 0; index < plan.snapshot.renditions.size(); ++index) {
-    const RenditionSnapshot& rendition = plan.snapshot.renditions[index];
-    for (size_t i = 0; i < rendition.replicas.size(); ++i) {
-      const ReplicaSnapshot& source = rendition.replicas[i];
-      const double utilization = utilizations[source.group];
-      const double value = GetReplicaValue(plan.forecast.arriving_bitrates[index][i], GetReplicaBytes(rendition, 0));
+  std::optional<Candidate> best;
+  for (size_t index = 0; index < plan.snapshot.titles.size(); ++index) {
+    const TitleSnapshot& title = plan.snapshot.titles[index];
+    uint64_t base_bytes = 0;
+    for (const PartSnapshot& part : title.parts) base_bytes += GetReplicaBytes(part, /*mirror_level=*/0);
+    for (size_t i = 0; i < title.copies.size(); ++i) {
+      const double utilization = utilizations[title.copies[i].group];
+      const double value = GetCopyValue(plan.forecast.arriving_bitrates[index][i], base_bytes);
       if (utilization <= limit || value <= 0) continue;
-      if (best && std::pair(utilization, value) <= std::pair(utilizations[best->source], best->value)) continue;
-      const uint64_t byte_count = GetReplicaBytes(rendition, source.mirror_level);
-      const auto target = ChooseTarget(plan, rendition, source.group, byte_count);
-      if (!target || utilizations[*target] > utilization * (1 - kMinImbalance)) continue;
-      best = Copy{index, source.group, {*target, source.mirror_level, true}, byte_count, value};
+      if (best && std::pair(utilization, value) <= std::pair(best->source_utilization, best->value)) continue;
+      std::optional<CopySnapshot> copy = ChooseTarget(plan, title, title.copies[i]);
+      if (!copy || utilizations[copy->group] > utilization * (1 - kMinImbalance) || !HasSources(title)) continue;
+      best = Candidate{index, i, std::move(*copy), utilization, value};
     }
   }
   return best;
 }
 
+bool PreventsRefusals(const Plan& plan, const Candidate& candidate) {
+  const TitleSnapshot& title = plan.snapshot.titles[candidate.title_index];
+  const CopySnapshot& source = title.copies[candidate.source_index];
+  const GroupIndex target = candidate.copy.group;
+  // A crowd is refused for its start rate long before its group is full.
+  const bool is_refusing = candidate.source_utilization > 1 ||
+                           HasRefusedCrowd(plan.snapshot, title, source, plan.current_utilizations[source.group]);
+  return is_refusing && plan.current_utilizations[target] < kUrgentUtilizationRatio &&
+         plan.forecast.utilizations[target] < candidate.source_utilization * kUrgentUtilizationRatio;
+}
+
 }  // namespace
 
 void PlanCopies(Plan& plan) {
-  const std::vector<double> current_utilizations = GetCurrentUtilizations(plan.snapshot);
   for (int i = 0; i < kMaxCopiesPerPlan; ++i) {
-    const std::optional<Copy> copy = ChooseCopy(plan);
-    if (!copy) return;
-    const GroupIndex target = copy->replica.group;
-    const double source_utilization = plan.forecast.utilizations[copy->source];
-    // A crowd is refused for its start rate long before its group is full.
-    const RenditionSnapshot& rendition = plan.snapshot.renditions[copy->rendition_index];
-    const ReplicaSnapshot& source = *std::ranges::find(rendition.replicas, copy->source, &ReplicaSnapshot::group);
-    const bool is_refusing =
-        source_utilization > 1 || HasRefusedCrowd(plan.snapshot, rendition, source, current_utilizations[copy->source]);
-    const bool prevents_refusals = is_refusing && current_utilizations[target] < kUrgentUtilizationRatio &&
-                                   plan.forecast.utilizations[target] < source_utilization * kUrgentUtilizationRatio;
-    if (static_cast<double>(copy->byte_count) > plan.GetUnspentBytes() && !prevents_refusals) {
-      plan.blocked_additions.push_back({copy->value, copy->byte_count});
+    const std::optional<Candidate> candidate = ChooseCopy(plan);
+    if (!candidate) return;
+    TitleSnapshot& title = plan.snapshot.titles[candidate->title_index];
+    const uint64_t byte_count = GetCopyBytes(title, candidate->copy);
+    if (static_cast<double>(byte_count) > plan.GetUnspentBytes() && !PreventsRefusals(plan, *candidate)) {
+      plan.blocked_additions.push_back({candidate->value, byte_count});
       return;
     }
-    plan.AddCopy(plan.snapshot.renditions[copy->rendition_index], copy->replica);
+    plan.AddCopy(title, candidate->copy);
     plan.forecast = ForecastLoad(plan.snapshot);
   }
 }

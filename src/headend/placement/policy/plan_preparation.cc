@@ -11,16 +11,25 @@ namespace {
 // See journal/premiere-copies.md.
 constexpr double kCrowdUtilization = 0.85;
 
-// A group's mirror level for all renditions of the title; nullopt if it lacks one of them.
+// A group's mirror level for all parts of the title; nullopt if it has no usable copy.
 using Level = std::optional<uint32_t>;
 
 // Chooses groups and mirror levels for one audience: at each step, the copy or layer with the most viewers per byte.
 class PreparationPlanner {
  public:
   PreparationPlanner(Plan& plan, const Preparation& preparation)
-      : plan_(plan), snapshot_(plan.snapshot), preparation_(preparation) {
-    for (const size_t index : preparation.rendition_indexes) renditions_.push_back(&snapshot_.renditions[index]);
-    for (GroupIndex group = 0; group < snapshot_.groups.size(); ++group) levels_.push_back(GetStoredLevel(group));
+      : plan_(plan),
+        snapshot_(plan.snapshot),
+        preparation_(preparation),
+        title_(snapshot_.titles[preparation.title_index]),
+        levels_(snapshot_.groups.size()) {
+    for (const CopySnapshot& copy : title_.copies) {
+      const GroupSnapshot& group = snapshot_.groups[copy.group];
+      if (group.capacity > 0) other_utilizations_[copy.group] -= GetAdmittedLoad(snapshot_, copy) / group.capacity;
+      if (!IsUsable(copy)) continue;
+      const uint32_t lowest_level = std::ranges::min(copy.replicas, {}, &ReplicaSnapshot::mirror_level).mirror_level;
+      levels_[copy.group] = std::min<uint32_t>(lowest_level, group.level_costs.size() - 1);
+    }
   }
 
   PreparationStatus PlanAdditions() {
@@ -31,27 +40,16 @@ class PreparationPlanner {
     for (GroupIndex group = 0; group < levels_.size(); ++group) {
       if (!levels_[group]) continue;
       status.groups.push_back(group);
-      for (RenditionSnapshot* rendition : renditions_) {
-        if (!RequestReplica(*rendition, group)) ++status.pending_replica_count;
-      }
+      status.pending_replica_count += RequestCopy(group);
     }
-    for (RenditionSnapshot* rendition : renditions_) rendition->is_reclaimable = false;
+    title_.is_protected = true;
     return status;
   }
 
  private:
-  static ReplicaSnapshot* FindReplica(RenditionSnapshot& rendition, GroupIndex group) {
-    const auto replica = std::ranges::find(rendition.replicas, group, &ReplicaSnapshot::group);
-    return replica == rendition.replicas.end() ? nullptr : &*replica;
-  }
-
-  [[nodiscard]] Level GetStoredLevel(GroupIndex group) const {
-    Level level = snapshot_.groups[group].level_costs.size() - 1;
-    for (RenditionSnapshot* rendition : renditions_) {
-      const ReplicaSnapshot* replica = FindReplica(*rendition, group);
-      level = std::min(level, replica == nullptr ? Level() : replica->mirror_level);
-    }
-    return level;
+  [[nodiscard]] CopySnapshot* FindCopy(GroupIndex group) const {
+    const auto copy = std::ranges::find(title_.copies, group, &CopySnapshot::group);
+    return copy == title_.copies.end() ? nullptr : &*copy;
   }
 
   [[nodiscard]] double CountGroupViewers(GroupIndex index, Level level) const {
@@ -73,15 +71,12 @@ class PreparationPlanner {
   [[nodiscard]] std::optional<uint64_t> CountMissingBytes(GroupIndex index, Level level) const {
     if (!level) return 0;
     const GroupSnapshot& group = snapshot_.groups[index];
+    const CopySnapshot* copy = FindCopy(index);
+    if (copy != nullptr ? !IsUsable(*copy) : !has_sources_) return std::nullopt;
     uint64_t byte_count = 0;
-    for (RenditionSnapshot* rendition : renditions_) {
-      if (const ReplicaSnapshot* replica = FindReplica(*rendition, index)) {
-        byte_count += GetLayerBytes(*rendition, replica->mirror_level, *level);
-      } else if (snapshot_.groups[rendition->replicas.front().group].group_size == group.group_size) {
-        byte_count += GetReplicaBytes(*rendition, *level);
-      } else {
-        return std::nullopt;
-      }
+    for (size_t part = 0; part < title_.parts.size(); ++part) {
+      byte_count += copy != nullptr ? GetLayerBytes(title_.parts[part], copy->replicas[part].mirror_level, *level)
+                                    : GetReplicaBytes(title_.parts[part], *level);
     }
     return byte_count <= group.writable_bytes ? std::optional(byte_count) : std::nullopt;
   }
@@ -111,28 +106,30 @@ class PreparationPlanner {
     return best_value > 0;
   }
 
-  // Returns whether the replica is complete already. One that is busy gets its further layers from a later plan.
-  bool RequestReplica(RenditionSnapshot& rendition, GroupIndex group) {
+  // Returns the number of replicas that are not complete yet. One that is busy gets its further layers from a later
+  // plan.
+  uint32_t RequestCopy(GroupIndex group) {
+    using State = ReplicaSnapshot::State;
     const uint32_t level = levels_[group].value_or(0);
-    ReplicaSnapshot* replica = FindReplica(rendition, group);
-    if (replica == nullptr) {
-      plan_.AddCopy(rendition, {group, level, true});
-      return false;
+    if (FindCopy(group) == nullptr) plan_.AddCopy(title_, MakeNewCopy(title_, group, level));
+    CopySnapshot& copy = *FindCopy(group);
+    for (size_t part = 0; part < title_.parts.size(); ++part) {
+      ReplicaSnapshot& replica = copy.replicas[part];
+      if (replica.state != State::kIdle || replica.mirror_level >= level) continue;
+      plan_.SpendBytes(group, GetLayerBytes(title_.parts[part], replica.mirror_level, level));
+      replica.mirror_level = level;
+      replica.state = State::kBusy;
+      plan_.AddAction(PolicyAction::Kind::kAddLayers, title_, copy, part);
     }
-    if (!replica->is_busy && replica->mirror_level < level) {
-      plan_.SpendBytes(group, GetLayerBytes(rendition, replica->mirror_level, level));
-      replica->mirror_level = level;
-      replica->is_busy = true;
-      plan_.AddAction(PolicyAction::Kind::kAddLayers, rendition, *replica);
-    }
-    return !replica->is_busy;
+    return std::ranges::count(copy.replicas, State::kBusy, &ReplicaSnapshot::state);
   }
 
   Plan& plan_;
   DemandSnapshot& snapshot_;
   const Preparation& preparation_;
-  std::vector<RenditionSnapshot*> renditions_;
-  std::vector<double> other_utilizations_ = GetCurrentUtilizations(snapshot_, preparation_.title_id);
+  TitleSnapshot& title_;
+  bool has_sources_ = HasSources(title_);
+  std::vector<double> other_utilizations_ = plan_.current_utilizations;
   std::vector<Level> levels_;  // As planned so far, by group.
 };
 

@@ -9,56 +9,74 @@ namespace {
 
 // An addition displaces only what is worth less by this factor at its recent peak.
 constexpr double kHysteresisFactor = 4;
-// A replica that served less than this share of a group's capacity may be retired at any load.
+// A copy that served less than this share of a group's capacity may be retired at any load.
 constexpr double kNegligibleUtilization = 0.02;
 
 struct Removal {
   double value = 0;
   uint64_t byte_count = 0;
   PolicyAction action;
-  RenditionSnapshot* rendition = nullptr;
+  TitleSnapshot* title = nullptr;
 };
 
-// Returns whether the other replicas' groups can serve the rendition's recent peak without `removed`. A copy in a
-// degraded group may lack a slot, so one of them must be healthy.
-bool IsRedundant(const Plan& plan, const RenditionSnapshot& rendition, const ReplicaSnapshot& removed) {
-  const auto replica_count = static_cast<double>(rendition.replicas.size());
-  const double added_bitrate =
-      (rendition.recent_peak_demand / (replica_count - 1)) - (rendition.demand / replica_count);
-  const auto is_durable = [&](const ReplicaSnapshot& replica) {
-    return &replica != &removed && plan.snapshot.groups[replica.group].is_healthy;
-  };
-  return std::ranges::any_of(rendition.replicas, is_durable) &&
-         std::ranges::all_of(rendition.replicas, [&](const ReplicaSnapshot& replica) {
-           if (&replica == &removed) return true;
-           const GroupSnapshot& group = plan.snapshot.groups[replica.group];
-           if (group.capacity <= 0) return false;
-           const double added = added_bitrate * GetReplicaCost(plan.snapshot, replica) / group.capacity;
-           return added < kNegligibleUtilization ||
-                  plan.forecast.utilizations[replica.group] + added < kBusyUtilization;
-         });
+double GetPeakDemand(const TitleSnapshot& title) {
+  double demand = 0;
+  for (const PartSnapshot& part : title.parts) demand += part.recent_peak_demand;
+  return demand;
 }
 
-// Appends the removal of `surplus` if it is redundant, and of the top layer of each other replica of `rendition`.
-void AppendRemovals(const Plan& plan, RenditionSnapshot& rendition, const ReplicaSnapshot& surplus, double peak_demand,
+// Returns whether the other copies' groups can serve the title's recent peak without `removed`. A copy in a degraded
+// group may lack a slot, so one of them must be healthy.
+bool IsRedundant(const Plan& plan, const TitleSnapshot& title, const CopySnapshot& removed) {
+  const auto is_successor = [&](const CopySnapshot& copy) { return &copy != &removed && IsUsable(copy); };
+  const auto is_durable = [&](const CopySnapshot& copy) {
+    return is_successor(copy) && plan.snapshot.groups[copy.group].is_healthy;
+  };
+  const auto copy_count = static_cast<double>(title.copies.size());
+  const auto has_headroom = [&](const CopySnapshot& copy) {
+    if (&copy == &removed) return true;
+    const GroupSnapshot& group = plan.snapshot.groups[copy.group];
+    if (group.capacity <= 0) return false;
+    double added = 0;
+    for (size_t index = 0; index < title.parts.size(); ++index) {
+      const PartSnapshot& part = title.parts[index];
+      const double bitrate = (part.recent_peak_demand / (copy_count - 1)) - (part.demand / copy_count);
+      added += bitrate * GetLevelCost(group, copy.replicas[index].mirror_level) / group.capacity;
+    }
+    return added < kNegligibleUtilization || plan.forecast.utilizations[copy.group] + added < kBusyUtilization;
+  };
+  return std::ranges::count_if(title.copies, is_successor) >= title.min_copy_count &&
+         std::ranges::any_of(title.copies, is_durable) && std::ranges::all_of(title.copies, has_headroom);
+}
+
+bool IsBusy(const CopySnapshot& copy) {
+  return std::ranges::count(copy.replicas, ReplicaSnapshot::State::kBusy, &ReplicaSnapshot::state) != 0;
+}
+
+// Appends the removal of `surplus` if it is redundant, and of the top layer of each replica in the title's other
+// copies. If `is_idle`, the title's recent peak does not count.
+void AppendRemovals(const Plan& plan, TitleSnapshot& title, const CopySnapshot& surplus, bool is_idle,
                     std::vector<Removal>& removals) {
-  if (!rendition.is_reclaimable || rendition.is_prepared ||
-      std::ranges::any_of(rendition.replicas, &ReplicaSnapshot::is_busy))
-    return;
-  const double bitrate = peak_demand / static_cast<double>(rendition.replicas.size());
-  for (const ReplicaSnapshot& replica : rendition.replicas) {
-    PolicyAction action{PolicyAction::Kind::kRetire, rendition.title_id, rendition.rendition, replica.group};
-    if (rendition.replicas.size() > 1 && &replica == &surplus && !replica.has_dependent &&
-        IsRedundant(plan, rendition, replica)) {
-      const uint64_t byte_count = GetReplicaBytes(rendition, replica.mirror_level);
-      removals.push_back({GetReplicaValue(bitrate, byte_count), byte_count, action, &rendition});
-    } else if (replica.mirror_level > 0) {
-      action.kind = PolicyAction::Kind::kDropLayers;
-      action.mirror_level = plan.settings.has_full_mirrors_only || bitrate == 0 ? 0 : replica.mirror_level - 1;
-      const uint64_t byte_count = GetLayerBytes(rendition, action.mirror_level, replica.mirror_level);
-      const double added_cost =
-          GetReplicaCost(plan.snapshot, {replica.group, action.mirror_level}) - GetReplicaCost(plan.snapshot, replica);
-      removals.push_back({bitrate * added_cost / static_cast<double>(byte_count), byte_count, action, &rendition});
+  if (!title.is_reclaimable || title.is_protected || std::ranges::any_of(title.copies, IsBusy)) return;
+  const double share = is_idle ? 0 : 1 / static_cast<double>(title.copies.size());
+  for (const CopySnapshot& copy : title.copies) {
+    if (&copy == &surplus && IsRedundant(plan, title, copy)) {
+      const uint64_t byte_count = GetCopyBytes(title, copy);
+      const PolicyAction action{PolicyAction::Kind::kRetire, title.title_id, title.parts.front().index, copy.group};
+      removals.push_back({GetCopyValue(share * GetPeakDemand(title), byte_count), byte_count, action, &title});
+      continue;
+    }
+    const GroupSnapshot& group = plan.snapshot.groups[copy.group];
+    for (size_t index = 0; index < title.parts.size(); ++index) {
+      const PartSnapshot& part = title.parts[index];
+      const uint32_t level = copy.replicas[index].mirror_level;
+      if (level == 0) continue;
+      const double bitrate = share * part.recent_peak_demand;
+      const uint32_t kept_level = plan.settings.has_full_mirrors_only || bitrate == 0 ? 0 : level - 1;
+      const uint64_t byte_count = GetLayerBytes(part, kept_level, level);
+      const double added_cost = GetLevelCost(group, kept_level) - GetLevelCost(group, level);
+      const PolicyAction action{PolicyAction::Kind::kDropLayers, title.title_id, part.index, copy.group, kept_level};
+      removals.push_back({bitrate * added_cost / static_cast<double>(byte_count), byte_count, action, &title});
     }
   }
 }
@@ -71,14 +89,14 @@ void PlanSpaceReclamation(Plan& plan) {
     return static_cast<double>(groups[index].unused_bytes) < share * static_cast<double>(groups[index].total_bytes);
   };
   std::vector<Removal> removals;
-  for (RenditionSnapshot& rendition : plan.snapshot.renditions) {
-    const auto surplus = std::ranges::find_if(rendition.replicas | std::views::reverse, [&](const auto& replica) {
-      return is_short(replica.group, kIdleReclamationShare);
+  for (TitleSnapshot& title : plan.snapshot.titles) {
+    const auto surplus = std::ranges::find_if(title.copies | std::views::reverse, [&](const CopySnapshot& copy) {
+      return is_short(copy.group, kIdleReclamationShare);
     });
-    if (surplus == rendition.replicas.rend()) continue;
-    const bool is_idle = rendition.demand == 0 &&
-                         rendition.recent_peak_demand < kNegligibleUtilization * groups[surplus->group].capacity;
-    AppendRemovals(plan, rendition, *surplus, is_idle ? 0 : rendition.recent_peak_demand, removals);
+    if (surplus == title.copies.rend()) continue;
+    const bool is_idle =
+        GetDemand(title) == 0 && GetPeakDemand(title) < kNegligibleUtilization * groups[surplus->group].capacity;
+    AppendRemovals(plan, title, *surplus, is_idle, removals);
   }
   std::ranges::stable_sort(removals, {}, &Removal::value);
   for (const Removal& removal : removals) {
@@ -91,7 +109,7 @@ void PlanSpaceReclamation(Plan& plan) {
     plan.actions.push_back(removal.action);
     group.unused_bytes += removal.byte_count;
     plan.snapshot.reclaiming_bytes += removal.byte_count;
-    removal.rendition->is_reclaimable = false;
+    removal.title->is_reclaimable = false;
   }
 }
 
@@ -101,8 +119,8 @@ void PlanReclamation(Plan& plan) {
   if (shortfall_bytes <= plan.GetReserveBytes() && plan.blocked_additions.empty()) return;
 
   std::vector<Removal> removals;
-  for (RenditionSnapshot& rendition : plan.snapshot.renditions) {
-    AppendRemovals(plan, rendition, rendition.replicas.back(), rendition.recent_peak_demand, removals);
+  for (TitleSnapshot& title : plan.snapshot.titles) {
+    AppendRemovals(plan, title, title.copies.back(), /*is_idle=*/false, removals);
   }
   std::ranges::stable_sort(removals, {}, &Removal::value);
 

@@ -99,23 +99,21 @@ class ClusterModel {
 
   double DrawUniform(double low, double high) { return std::uniform_real_distribution(low, high)(random_); }
   [[nodiscard]] double GetDuration(size_t title) const {
-    return static_cast<double>(built_.renditions[title].data_bytes) * 8 / bitrates_[title];
+    return static_cast<double>(built_.titles[title].parts[0].data_bytes) * 8 / bitrates_[title];
   }
   static ReplicaSnapshot* FindReplica(DemandSnapshot& state, size_t title, GroupIndex group) {
-    auto& replicas = state.renditions[title].replicas;
-    const auto replica = std::ranges::find(replicas, group, &ReplicaSnapshot::group);
-    return replica == replicas.end() ? nullptr : &*replica;
+    auto& copies = state.titles[title].copies;
+    const auto copy = std::ranges::find(copies, group, &CopySnapshot::group);
+    return copy == copies.end() ? nullptr : copy->replicas.data();
   }
 
   void AddTitle(std::vector<uint64_t>& group_bytes) {
     const TitleId id{bitrates_.size()};
     const double size = bitrates_.emplace_back(DrawUniform(3e6, 5e6)) * DrawUniform(60, 240) / 8;
     const auto group = static_cast<GroupIndex>(std::ranges::min_element(group_bytes) - group_bytes.begin());
-    const RenditionSnapshot rendition{.title_id = id,
-                                      .data_bytes = static_cast<uint64_t>(size),
-                                      .parity_bytes = static_cast<uint64_t>(size * settings_.parity_ratio),
-                                      .replicas = {{group}}};
-    built_.renditions.push_back(rendition);
+    const PartSnapshot rendition{.data_bytes = static_cast<uint64_t>(size),
+                                 .parity_bytes = static_cast<uint64_t>(size * settings_.parity_ratio)};
+    built_.titles.push_back({id, {rendition}, {{group, {ReplicaSnapshot()}}}});
     group_bytes[group] += rendition.data_bytes;
     built_.title_bytes += rendition.data_bytes;
     built_.stored_bytes = built_.base_bytes += GetReplicaBytes(rendition, 0);
@@ -123,15 +121,15 @@ class ClusterModel {
 
   void CountDemand(DemandSnapshot& state) {
     played_bitrates_.assign(settings_.group_count, 0);
-    for (RenditionSnapshot& rendition : state.renditions) {
-      rendition.demand = 0;
-      for (ReplicaSnapshot& replica : rendition.replicas) replica.admitted_bitrate = 0;
+    for (TitleSnapshot& title : state.titles) {
+      title.parts[0].demand = 0;
+      for (CopySnapshot& copy : title.copies) copy.replicas[0].admitted_bitrate = 0;
     }
     for (Viewer& viewer : viewers_) {
-      state.renditions[viewer.title].demand += bitrates_[viewer.title];
+      state.titles[viewer.title].parts[0].demand += bitrates_[viewer.title];
       if (ReplicaSnapshot* replica = viewer.group ? FindReplica(state, viewer.title, *viewer.group) : nullptr) {
         replica->admitted_bitrate += bitrates_[viewer.title];
-        played_bitrates_[replica->group] += bitrates_[viewer.title];
+        played_bitrates_[*viewer.group] += bitrates_[viewer.title];
       } else {
         viewer.group.reset();
       }
@@ -155,15 +153,16 @@ class ClusterModel {
     double refusal_count = 0;
     for (Viewer& viewer : viewers_) {
       if (viewer.group) continue;
-      const ReplicaSnapshot replica = std::ranges::min(built_.renditions[viewer.title].replicas, {},
-                                                       [&](const auto& other) { return utilizations[other.group]; });
-      const double added = bitrates_[viewer.title] * GetReplicaCost(built_, replica) / built_.groups[0].capacity;
-      if (utilizations[replica.group] + added > 1) {
+      const CopySnapshot& copy = *std::ranges::min_element(
+          built_.titles[viewer.title].copies, {}, [&](const auto& other) { return utilizations[other.group]; });
+      const double added = bitrates_[viewer.title] * GetLevelCost(built_.groups[0], copy.replicas[0].mirror_level) /
+                           built_.groups[0].capacity;
+      if (utilizations[copy.group] + added > 1) {
         ++refusal_count;
         continue;
       }
-      utilizations[replica.group] += added;
-      viewer.group = replica.group;
+      utilizations[copy.group] += added;
+      viewer.group = copy.group;
     }
     const double idle_bitrate =
         (settings_.group_count - std::reduce(utilizations.begin(), utilizations.end())) * built_.groups[0].capacity;
@@ -173,15 +172,16 @@ class ClusterModel {
 
   static void ApplyAction(const PolicyAction& action, DemandSnapshot& state) {
     const auto title = std::to_underlying(action.title_id);
-    RenditionSnapshot& rendition = state.renditions[title];
+    const PartSnapshot& rendition = state.titles[title].parts[0];
+    std::vector<CopySnapshot>& copies = state.titles[title].copies;
     ReplicaSnapshot* replica = FindReplica(state, title, action.group);
     if (replica == nullptr) {
-      replica = &rendition.replicas.emplace_back(ReplicaSnapshot{action.group});
+      replica = copies.emplace_back(CopySnapshot{action.group, {ReplicaSnapshot()}}).replicas.data();
     } else {
       state.stored_bytes -= GetReplicaBytes(rendition, replica->mirror_level);
     }
     if (action.kind == PolicyAction::Kind::kRetire) {
-      std::erase_if(rendition.replicas, [&](const auto& other) { return other.group == action.group; });
+      std::erase_if(copies, [&](const auto& other) { return other.group == action.group; });
       return;
     }
     replica->mirror_level = action.mirror_level;
@@ -189,7 +189,8 @@ class ClusterModel {
   }
 
   void SetBusy(const PolicyAction& action, bool is_busy) {
-    FindReplica(planned_, std::to_underlying(action.title_id), action.group)->is_busy = is_busy;
+    FindReplica(planned_, std::to_underlying(action.title_id), action.group)->state =
+        is_busy ? ReplicaSnapshot::State::kBusy : ReplicaSnapshot::State::kIdle;
     GroupSnapshot& group = planned_.groups[action.group];
     uint32_t& count = action.kind == PolicyAction::Kind::kCopy ? group.active_copy_count : group.active_mirror_count;
     count = is_busy ? count + 1 : count - 1;
@@ -210,9 +211,9 @@ class ClusterModel {
   double GetTransferredBits(const PolicyAction& action) {
     const auto title = std::to_underlying(action.title_id);
     const ReplicaSnapshot* replica = FindReplica(built_, title, action.group);
-    uint64_t byte_count = replica == nullptr ? GetReplicaBytes(built_.renditions[title], 0) : 0;
+    uint64_t byte_count = replica == nullptr ? GetReplicaBytes(built_.titles[title].parts[0], 0) : 0;
     for (uint32_t layer = replica == nullptr ? 1 : replica->mirror_level + 1; layer <= action.mirror_level; ++layer) {
-      byte_count += GetMirrorCut(ErasureScheme(8), layer) * built_.renditions[title].parity_bytes;
+      byte_count += GetMirrorCut(ErasureScheme(8), layer) * built_.titles[title].parts[0].parity_bytes;
     }
     return 8 * static_cast<double>(byte_count);
   }

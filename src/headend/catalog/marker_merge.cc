@@ -1,0 +1,118 @@
+#include "headend/catalog/marker_merge.h"
+
+#include "headend/catalog/title_edits.h"
+
+namespace stripecast {
+namespace {
+
+// Within an epoch, versions only rise and a deleted version never returns. A later epoch has read every group, so it
+// overrides an unacknowledged change that it did not find.
+void MergeCurrentVersion(proto::TitleRecord& title, const proto::ReplicaMarker& marker) {
+  const auto get_rank = [](uint64_t epoch, uint64_t current_version, uint64_t deleted_version) {
+    return std::tuple(epoch, current_version != 0 ? current_version : deleted_version, current_version == 0);
+  };
+  const uint64_t version = marker.title().version();
+  if (get_rank(GetEpoch(marker.revision()), marker.current_version(), version) >
+      get_rank(title.marker_epoch(), GetNamedVersion(title), title.last_version())) {
+    title.clear_lost_version();
+    title.set_marker_epoch(GetEpoch(marker.revision()));
+    title.set_current_version(marker.current_version());
+  }
+  title.set_last_version(std::max({title.last_version(), version, marker.current_version()}));
+}
+
+// Catalogs of format version 1 could give one version number to different renditions.
+bool HasOtherRenditions(const proto::TitleInfo& known, const proto::TitleInfo& info) {
+  constexpr auto kGetChecksum = &proto::RenditionInfo::manifest_sha256;
+  return !std::ranges::equal(known.renditions(), info.renditions(), {}, kGetChecksum, kGetChecksum);
+}
+
+bool HasSameTrack(const proto::TitleInfo& left, const proto::TitleInfo& right, uint32_t track) {
+  const auto index = static_cast<int>(track);
+  return index < std::min(left.tracks_size(), right.tracks_size()) &&
+         left.tracks(index).track_id() == right.tracks(index).track_id();
+}
+
+// Replaces the stubs of `version` (see ReplicaMarker.title) with the entries that `other` has.
+void FillStubs(const proto::TitleInfo& other, proto::TitleInfo& version) {
+  const auto is_same_track = [&](uint32_t track) { return HasSameTrack(version, other, track); };
+  for (int index = 0; index < version.tracks_size(); ++index) {
+    if (is_same_track(index) && other.tracks(index).has_storage() && !version.tracks(index).has_storage()) {
+      *version.mutable_tracks(index) = other.tracks(index);
+    }
+  }
+  for (const proto::RenditionInfo& known : other.renditions()) {
+    if (known.sha256().empty() || !std::ranges::all_of(known.export_tracks(), is_same_track)) continue;
+    for (proto::RenditionInfo& rendition : *version.mutable_renditions()) {
+      if (rendition.sha256().empty() && std::ranges::equal(rendition.export_tracks(), known.export_tracks())) {
+        rendition = known;
+        break;
+      }
+    }
+  }
+}
+
+// Merges the version of `marker` into `title`. Returns false if the marker's replica does not store a part of it.
+//
+// The highest revision wins. Two epochs can have given one index to different tracks only if the earlier change was
+// never acknowledged, and then the later one has the higher number.
+bool MergeVersion(proto::TitleRecord& title, const proto::ReplicaMarker& marker) {
+  proto::TitleInfo info = marker.title();
+  info.set_name(title.name());
+  const auto known = std::ranges::find(*title.mutable_versions(), info.version(), &proto::TitleInfo::version);
+  if (known == title.mutable_versions()->end()) {
+    *title.add_versions() = std::move(info);
+    return true;
+  }
+  if (!HasTracks(*known) || !HasTracks(info)) return !HasOtherRenditions(*known, info);
+
+  if (GetCurrentRevision(info).revision() > GetCurrentRevision(*known).revision()) {
+    known->Swap(&info);
+    for (proto::ReplicaRecord& replica : *title.mutable_replicas()) {
+      if (replica.version() == info.version() && !HasSameTrack(*known, info, GetPartIndex(replica))) {
+        replica.set_state(proto::REPLICA_STATE_DELETED);
+      }
+    }
+  }
+  FillStubs(info, *known);
+  return HasSameTrack(*known, marker.title(), GetPartIndex(marker.replica()));
+}
+
+}  // namespace
+
+void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers) {
+  const uint64_t known_revision = title.revision();
+  for (const proto::ReplicaMarker& marker : markers) {
+    const uint64_t version = marker.title().version();
+    MergeCurrentVersion(title, marker);
+    title.set_revision(std::max(title.revision(), marker.revision()));
+    if (marker.revision() > title.marker_revision()) {
+      title.set_marker_revision(marker.revision());
+      title.set_prepared_viewer_count(marker.prepared_viewer_count());
+      title.set_prepared_copy_count(marker.prepared_copy_count());
+    }
+    title.set_preparation_command(std::max(title.preparation_command(), marker.preparation_command()));
+    title.set_first_version(std::max(title.first_version(), marker.first_version()));
+    if (marker.has_home_group()) title.set_home_group(marker.home_group());
+
+    proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});
+    if (marker.state() == proto::REPLICA_STATE_DELETED) {
+      if (replica != nullptr) replica->set_state(marker.state());
+      title.set_tombstone_group(marker.replica().group());
+      continue;
+    }
+    if (!MergeVersion(title, marker)) continue;
+    if (replica == nullptr) {
+      replica = title.add_replicas();
+    } else if ((marker.revision() <= known_revision && !IsWriting(*replica)) ||
+               replica->state() == proto::REPLICA_STATE_DELETED) {
+      continue;
+    }
+    *replica->mutable_info() = marker.replica();
+    replica->set_version(version);
+    replica->set_state(marker.state());
+    replica->set_retained_mirror_level(marker.target_mirror_level());
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,137 @@
+#include "headend/catalog/track_edits.h"
+
+#include "headend/catalog/part_validation.h"
+#include "headend/catalog/title_edits.h"
+
+namespace stripecast {
+namespace {
+
+// Each epoch has its own revision numbers, because an earlier one may have left a revision on an unreachable node. A
+// version has fewer revisions than this: each adds or removes one of its kMaxTrackCount tracks.
+constexpr uint32_t kRevisionsPerEpoch = 1000;
+
+void AppendRevision(proto::TitleInfo& version, proto::TrackRevision revision, uint64_t epoch) {
+  const uint32_t last_number = GetCurrentRevision(version).revision();
+  const auto epoch_start = static_cast<uint32_t>(epoch * kRevisionsPerEpoch);
+  revision.set_revision(last_number == 0 ? 1 : std::max(last_number, epoch_start) + 1);
+  *version.add_track_revisions() = std::move(revision);
+}
+
+Result<> CheckExports(const proto::TitleInfo& version) {
+  const proto::TrackRevision& revision = GetCurrentRevision(version);
+  if (version.renditions().empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "\"{}\" would have no rendition; delete or replace the title instead",
+                     version.name());
+  }
+  PartSet first_tracks;
+  for (int index = 0; index < version.renditions_size(); ++index) {
+    for (const uint32_t track : version.renditions(index).export_tracks()) {
+      if (std::ranges::count(revision.tracks(), track) != 0) continue;
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "rendition {} of \"{}\" would export track index {}, which the title would not list", index,
+                       version.name(), track);
+    }
+    first_tracks.set(version.renditions(index).export_tracks(0));
+  }
+  for (const uint32_t track : ListTracks(version, revision, proto::TrackInfo::VIDEO)) {
+    if (first_tracks.test(track)) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "no rendition of \"{}\" would export video track index {}",
+                     version.name(), track);
+  }
+  return {};
+}
+
+// Returns the revision that follows `base` without the request's tracks.
+Result<proto::TrackRevision> SubtractTracks(const proto::TitleInfo& version, proto::TrackRevision base,
+                                            const proto::RemoveTracksRequest& request) {
+  if (request.track_ids().empty()) return MakeError(ErrorCode::kInvalidArgument, "track_ids must not be empty");
+  PartSet removed_tracks;
+  for (const uint64_t id : request.track_ids()) {
+    const std::optional<uint32_t> index = FindTrackIndex(version, base, id);
+    if (!index) return MakeError(ErrorCode::kNotFound, "\"{}\" has no track {:016x}", version.name(), id);
+    removed_tracks.set(*index);
+  }
+  auto& tracks = *base.mutable_tracks();
+  tracks.erase(std::remove_if(tracks.begin(), tracks.end(), [&](uint32_t track) { return removed_tracks.test(track); }),
+               tracks.end());
+  return base;
+}
+
+bool IsRepeatedRemoval(const proto::TitleInfo& version, const proto::RemoveTracksRequest& request) {
+  const auto& revisions = version.track_revisions();
+  const auto base = std::ranges::find(revisions, request.base_track_revision(), &proto::TrackRevision::revision);
+  if (version.version() != request.base_version() || revisions.end() - base < 2) return false;
+  const auto expected = SubtractTracks(version, *base, request);
+  return expected && std::ranges::equal(expected->tracks(), std::next(base)->tracks());
+}
+
+}  // namespace
+
+Result<> CheckBaseIsCurrent(const proto::TitleRecord& title, uint64_t version, uint32_t track_revision) {
+  const proto::TitleInfo* current = FindCurrentVersion(title);
+  if (current != nullptr && current->version() == version &&
+      GetCurrentRevision(*current).revision() == track_revision) {
+    return {};
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "cannot change \"{}\": another client has changed or deleted it since version {} with track "
+                   "revision {}; check the title and repeat the command if necessary",
+                   title.name(), version, track_revision);
+}
+
+Result<> AddTracks(proto::TitleInfo& version, const proto::PublishIngestRequest& request, uint64_t epoch) {
+  const auto base_count = static_cast<uint32_t>(version.tracks_size());
+  proto::TrackRevision revision = GetCurrentRevision(version);
+  std::vector<uint32_t> indexes;  // Of the request's tracks.
+  for (const proto::TrackInfo& track : request.tracks()) {
+    const std::optional<uint32_t> known = FindTrackIndex(version, revision, track.track_id());
+    indexes.push_back(known.value_or(version.tracks_size()));
+    if (!known) revision.add_tracks(indexes.back());
+    proto::TrackInfo& entry = known ? *version.mutable_tracks(static_cast<int>(*known)) : *version.add_tracks();
+    if (!entry.has_storage()) entry = track;
+  }
+  if (std::cmp_greater(version.tracks_size(), kMaxTrackCount)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "\"{}\" would have {} tracks, counting removed ones, and the limit is {}; replace the title instead",
+        version.name(), version.tracks_size(), kMaxTrackCount);
+  }
+  const bool has_new_track = std::cmp_greater(version.tracks_size(), base_count);
+  if (has_new_track) AppendRevision(version, std::move(revision), epoch);
+
+  // A restore unites the exports of markers with one revision, so without a new one only stubs may change.
+  const auto is_stub = [](const proto::RenditionInfo& rendition) { return rendition.sha256().empty(); };
+  if (!request.renditions().empty() && (has_new_track || std::ranges::any_of(version.renditions(), is_stub))) {
+    *version.mutable_renditions() = request.renditions();
+    for (proto::RenditionInfo& rendition : *version.mutable_renditions()) {
+      for (uint32_t& track : *rendition.mutable_export_tracks()) {
+        if (track >= base_count && track - base_count < indexes.size()) track = indexes[track - base_count];
+      }
+    }
+  }
+  return CheckExports(version);
+}
+
+Result<proto::TitleInfo> RemoveTracks(proto::TitleRecord& title, const proto::RemoveTracksRequest& request) {
+  if (const auto valid = ValidateExports(request.renditions()); !valid) return ForwardError(valid);
+  const proto::TitleInfo* current = FindCurrentVersion(title);
+  if (current != nullptr && IsRepeatedRemoval(*current, request)) return *current;
+  const Result<> is_current = CheckBaseIsCurrent(title, request.base_version(), request.base_track_revision());
+  if (!is_current) return ForwardError(is_current);
+
+  proto::TitleInfo& version = GetMutableCurrentVersion(title);
+  const auto revision = SubtractTracks(version, GetCurrentRevision(version), request);
+  if (!revision) return ForwardError(revision);
+  AppendRevision(version, *revision, GetEpoch(title.revision()));
+  if (!request.renditions().empty()) {
+    *version.mutable_renditions() = request.renditions();
+  } else {
+    EraseIf(*version.mutable_renditions(), [&](const proto::RenditionInfo& rendition) {
+      return std::ranges::count(revision->tracks(), rendition.export_tracks(0)) == 0;
+    });
+  }
+  if (const auto valid = CheckExports(version); !valid) return ForwardError(valid);
+  return version;
+}
+
+}  // namespace stripecast
