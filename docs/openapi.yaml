@@ -201,6 +201,7 @@ paths:
                 link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
                 max_streams: {type: integer, description: "As for an admission. Without it, the stream keeps its limit."}
                 age_ms: {type: integer, description: As for an admission.}
+                audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -818,6 +819,7 @@ components:
         idempotency_key:
           type: string
           description: At most 128 bytes. The same key, account, title and rendition get the same stream.
+        audio: {type: string, description: "The language, name or id of the audio track that a library viewer plays. An unknown one gets 404."}
         has_prefix_xor: {type: boolean, default: false, description: True for the viewer library; it reserves less.}
         is_adaptive:
           type: boolean
@@ -852,6 +854,18 @@ components:
         has_started_download: {type: boolean, description: That player has fetched a segment and has never reported.}
         has_finished_download: {type: boolean, description: Its latest video segment was also the last of the title.}
         admission_id: {type: string, description: "That of the admission which started the viewer, or 0 if several processes share it."}
+        tracks:
+          type: array
+          description: For a title that is stored as tracks, those that the ticket covers, in the order of the playlists.
+          items:
+            type: object
+            properties:
+              index: {type: integer, description: In the title's `tracks`.}
+              track_id: {type: string}
+              kind: {enum: [video, audio, subtitles, thumbnails]}
+              language: {type: string}
+              replica_id: {type: string}
+              bits_per_second: {type: number}
         renditions:
           type: array
           description: The renditions that an adaptive ticket covers, from the highest bitrate down.

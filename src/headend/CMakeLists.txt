@@ -3,6 +3,8 @@ stripecast_add_library(placement_policy DIRECTORIES placement/policy DEPENDS str
 stripecast_add_library(headend_catalog DIRECTORIES catalog placement recovery
                        DEPENDS stripecast_placement_policy stripecast_headend_cluster absl::btree
                        TEST_DEPENDS stripecast_simulation)
-stripecast_add_library(headend_streams DIRECTORIES accounts admission streams DEPENDS stripecast_headend_catalog
+find_package(ICU REQUIRED COMPONENTS uc)
+stripecast_add_library(headend_streams DIRECTORIES accounts admission streams
+                       DEPENDS stripecast_headend_catalog ICU::uc
                        TEST_DEPENDS stripecast_client_api stripecast_node_push stripecast_simulation)
 stripecast_add_library(headend DEPENDS stripecast_headend_streams)

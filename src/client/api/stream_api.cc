@@ -41,7 +41,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    grant.is_paused(),
                    grant.has_player_report(),
                    GetDownloadState(grant),
-                   grant.admission_id()};
+                   grant.admission_id(),
+                   {grant.tracks().begin(), grant.tracks().end()}};
 }
 
 void RequestGrant(HeadendClient& client, ApiRequest request, Callback<AdmissionResult> done) {
@@ -77,6 +78,7 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
   return {.target = GetStreamPath(id) + "/resume",
           .body = {{"viewer_epoch", viewer_epoch},
                    {"age_ms", 0},
+                   {"audio", adaptivity.audio},
                    {"is_adaptive", adaptivity.is_adaptive},
                    {"delivery", adaptivity.is_direct ? "direct" : "push"},
                    {"has_separate_audio", adaptivity.has_separate_audio},
@@ -103,6 +105,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_admission_id(client_.GenerateRequestId());
   message.set_max_streams(request.max_streams);
   message.set_idempotency_key(request.idempotency_key);
+  message.set_audio(request.adaptivity.audio);
   message.set_has_prefix_xor(request.has_prefix_xor);
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   if (request.adaptivity.is_direct) message.set_delivery(proto::Ticket::DIRECT);

@@ -21,6 +21,7 @@ struct Adaptivity {
   bool has_separate_audio = false;
   bool needs_any_two_renditions = false;
   bool is_direct = false;  // Requests the delivery DIRECT. The grant's ticket states whether it has that.
+  std::string audio;  // For a viewer that is not adaptive.
 };
 
 struct AdmissionRequest {
@@ -59,6 +60,7 @@ struct Admission : StreamGrant {
   bool has_player_report = false;
   proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
   uint64_t admission_id = 0;
+  std::vector<proto::TrackGrant> tracks;
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.

@@ -33,6 +33,12 @@ constexpr uint32_t kMaxStreamCount = 1'000'000;
 DegradedCost GetProfileCost(ErasureScheme scheme, const StreamProfile& profile) {
   DegradedCost cost = GetDegradedCost(scheme, profile.mirror_level, profile.viewer_xor);
   cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
+  if (profile.audio.bits_per_second == 0) return cost;
+  const DegradedCost audio_cost = GetProfileCost(scheme, {});
+  const double audio_share = profile.audio.bits_per_second / profile.bits_per_second;
+  cost.transfer_count =
+      std::lerp(cost.transfer_count, audio_cost.transfer_count + (profile.audio.is_relayed ? 1 : 0), audio_share);
+  cost.read_count = std::lerp(cost.read_count, audio_cost.read_count, audio_share);
   return cost;
 }
 

@@ -21,12 +21,19 @@ struct GroupResources {
   double discard_rate = 0;  // The bits per second that the group sends for units that seeks and closes discard.
 };
 
+// The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix or from layers.
+struct AudioProfile {
+  double bits_per_second = 0;
+  bool is_relayed = false;  // The video's sender fetches it from another node.
+};
+
 struct StreamProfile {
   double bits_per_second = 0;
   double stripe_bits_per_second_deviation = 0;
   uint32_t mirror_level = 0;
   ViewerXor viewer_xor = ViewerXor::kNone;
   double partial_saving = 0;  // See proto::RenditionInfo.
+  AudioProfile audio;
 };
 
 // The work that a set of streams gives a whole group while one slot is excluded, in bits per second. Loads add up.

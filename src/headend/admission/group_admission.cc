@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "auth/track_mask.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/replica_reader.h"
 
@@ -120,7 +121,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
-  const Reservation reservation = MakeReservation(record, *rendition, resources.scheme);
+  const Reservation reservation = MakeReservation(context_.catalog, record, resources.scheme);
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
@@ -209,8 +210,7 @@ Task<Manifest> GroupAdmission::FetchManifest(ReplicaId replica_id) {
   for (SlotIndex slot = 0; slot < table_.scheme().group_size(); ++slot) {
     if (HasSlot(context_.cluster.FindGroup(group_)->GetFaultySlots(), slot)) reader.AvoidSlot(slot);
   }
-  const auto bytes = co_await reader.FetchManifest(
-      version->renditions(static_cast<int>(replica->info().rendition())).manifest_sha256());
+  const auto bytes = co_await reader.FetchManifest(GetStorageInfo(*version, replica->info()).manifest_sha256());
   if (!bytes) co_return ForwardError(bytes);
   co_return Manifest::Parse(bytes->span());
 }
@@ -224,8 +224,17 @@ StreamId GroupAdmission::GenerateStreamId() const {
 
 void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion done) {
   Reservation reservation = *FindReservation(GetStreamId(record));
+  const uint64_t previous_epoch = reservation.resume_epoch;
+  // A new viewer may have other tracks. They differ only in audio and subtitles, so it is not refused for that.
+  if (HasTracks(record.ticket()) && FindRendition(context_.catalog, record.ticket()) != nullptr) {
+    const uint32_t mirror_level = record.ticket().replica_id() == std::to_underlying(reservation.replica.id)
+                                      ? reservation.profile.mirror_level
+                                      : 0;
+    reservation = MakeReservation(context_.catalog, record, table_.scheme());
+    reservation.profile.mirror_level = mirror_level;
+  }
   const WallTime now = context_.loop.GetWallTime();
-  reservation.resume_epoch = GetNextEpoch(std::max(reservation.resume_epoch, record.ticket().resume_epoch()), now);
+  reservation.resume_epoch = GetNextEpoch(std::max(previous_epoch, record.ticket().resume_epoch()), now);
   reservation.phase = now - Duration(record.position_us());
   reservation.pauses_without_connection = PausesWithoutConnection(record);
   table_.PutReservation(GetStreamId(record), reservation);

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "auth/ticket_renditions.h"
+#include "headend/admission/track_choice.h"
 
 namespace stripecast {
 namespace {
@@ -24,6 +25,7 @@ void CoverReplicas(const proto::TitleInfo& version, std::span<const proto::Repli
   SetReplica(*replicas.front(), ticket);
   ticket.clear_lower_renditions();
   ticket.clear_had_secondary_groups();
+  ticket.clear_audio_replica_id();
   ticket.clear_reserved_bits_per_second();
   for (const proto::ReplicaInfo* replica : replicas.subspan(1)) SetReplica(*replica, *ticket.add_lower_renditions());
   if (replicas.size() == 1) return;
@@ -41,8 +43,13 @@ void CoverReplicas(const proto::TitleInfo& version, std::span<const proto::Repli
 std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   std::vector<uint32_t> indexes(version.renditions_size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(indexes, std::greater(),
-                           [&](uint32_t index) { return GetMeanBitrate(version.renditions(static_cast<int>(index))); });
+  // The exports of tracks may differ in their number of audio tracks.
+  std::ranges::stable_sort(indexes, std::greater(), [&](uint32_t index) {
+    const proto::RenditionInfo& rendition = version.renditions(static_cast<int>(index));
+    const auto& stored =
+        rendition.export_tracks().empty() ? rendition : GetStorageInfo(version, rendition.export_tracks(0));
+    return stored.duration_us() > 0 ? GetMeanBitrate(stored) : 0;
+  });
   return indexes;
 }
 
@@ -63,6 +70,7 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
                                                 const std::function<double(GroupIndex)>& get_load) {
   const proto::Ticket& ticket = record.ticket();
   const proto::TitleInfo& version = *FindCurrentVersion(title);
+  if (HasTracks(version)) return ListTrackCandidates(title, record, get_load);
   std::vector<uint32_t> indexes = IsAdaptive(ticket) ? RankRenditions(version) : std::vector{ticket.rendition()};
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
   std::map<GroupIndex, std::vector<const proto::ReplicaInfo*>> replicas_by_group;

@@ -5,7 +5,9 @@
 #include <bit>
 #include <limits>
 
+#include "auth/ticket_renditions.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/admission/track_choice.h"
 #include "protocol/group_config.h"
 #include "protocol/viewer_state.h"
 
@@ -19,21 +21,41 @@ constexpr Duration kExpirySlack = 2s;
 constexpr Duration kLeaseDuration = kClaimTimeout - 1s;
 constexpr Duration kRecoveryRetryDelay = 100ms;
 
+AudioProfile GetAudioProfile(const proto::TitleRecord& title, const proto::Ticket& ticket) {
+  const proto::ReplicaRecord* replica =
+      ticket.audio_replica_id() == 0 ? nullptr : FindReplica(title, ReplicaId{ticket.audio_replica_id()});
+  if (replica == nullptr || !IsPublished(*replica)) return {};
+  const proto::TitleInfo& version = *FindVersion(title, ticket.title_version());
+  const proto::TrackInfo& audio = version.tracks(static_cast<int>(replica->info().track()));
+  const proto::TrackInfo& video = version.tracks(static_cast<int>(FindMainTrack(version, ticket).value()));
+  return {.bits_per_second = GetMeanBitrate(audio.storage()),
+          .is_relayed = !IsAdaptive(ticket) && audio.boundary_hash() != video.boundary_hash()};
+}
+
 }  // namespace
 
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
   const proto::TitleInfo* version = title == nullptr ? nullptr : FindVersion(*title, ticket.title_version());
+  if (version != nullptr && HasTracks(*version)) {
+    const std::optional<uint32_t> track = FindMainTrack(*version, ticket);
+    return track ? &GetStorageInfo(*version, *track) : nullptr;
+  }
   if (version == nullptr || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) return nullptr;
   return &version->renditions(static_cast<int>(ticket.rendition()));
 }
 
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition,
-                            ErasureScheme scheme) {
+Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, ErasureScheme scheme) {
   const proto::Ticket& ticket = record.ticket();
+  const proto::TitleRecord& title = *catalog.FindById(TitleId{ticket.title_id()});
+  const proto::RenditionInfo& rendition = *FindRendition(catalog, ticket);
   std::vector<ReplicaId> covered_replicas;
   for (const proto::CoveredRendition& covered : ticket.lower_renditions())
     covered_replicas.push_back(ReplicaId{covered.replica_id()});
+  for (const proto::ReplicaRecord* replica : ListTrackReplicas(title, ticket)) {
+    if (replica != nullptr && replica->info().replica_id() != ticket.replica_id())
+      covered_replicas.push_back(GetReplicaId(*replica));
+  }
   return {.resume_epoch = ticket.resume_epoch(),
           .replica = {.id = ReplicaId{ticket.replica_id()},
                       .map = {scheme, ticket.seed(), rendition.unit_count()},
@@ -45,7 +67,8 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Rend
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
                       .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
-                      .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
+                      .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0,
+                      .audio = GetAudioProfile(title, ticket)},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
           .pauses_without_connection = PausesWithoutConnection(record)};
@@ -100,11 +123,11 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
       // A stream whose title this head-end has not yet read plays on and is adopted by a later round.
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
-      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, record->ticket())) {
+      } else if (FindRendition(context_.catalog, record->ticket()) != nullptr) {
         // The writer's clock may have been ahead.
         proto::StreamRecord current_record = *record;
         SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
-        table_.PutReservation(id, MakeReservation(current_record, *rendition, scheme_));
+        table_.PutReservation(id, MakeReservation(context_.catalog, current_record, scheme_));
         table_.RecordConnection(id, record->is_paused());
       }
     }

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// Returns the rendition that `ticket` names, or null if the catalog no longer has it.
+// Returns the interleaved rendition or the main track of `ticket`, or null if the catalog no longer has it.
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket);
 
 // See Reservation::pauses_without_connection. Only a gateway's viewer has a link. Another holder's ticket disconnects a
@@ -16,9 +16,8 @@ inline bool PausesWithoutConnection(const proto::StreamRecord& record) {
   return record.ticket().link_id() != 0 || record.viewer().has_several_holders();
 }
 
-// `rendition` is that of the record's ticket.
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition,
-                            ErasureScheme scheme);
+// FindRendition must succeed for the record's ticket.
+Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, ErasureScheme scheme);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.

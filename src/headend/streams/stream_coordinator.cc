@@ -5,6 +5,7 @@
 #include "auth/ticket_renditions.h"
 #include "base/task_completion.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/admission/track_choice.h"
 #include "headend/cluster/restored_nodes.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
@@ -22,6 +23,8 @@ constexpr uint64_t kAnyEpoch = std::numeric_limits<uint64_t>::max();
 // A new viewer continues a replaced title at the same media time, in a rendition that the new version has.
 void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket) {
   ticket.set_title_version(title.current_version());
+  ticket.clear_track_revision();
+  ticket.clear_track_mask();
   const proto::TitleInfo* version = FindCurrentVersion(title);
   if (version == nullptr) return;
   if (IsAdaptive(ticket) || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
@@ -224,6 +227,9 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
       if (result) admission_.ReleaseStream(id, kAnyEpoch);
       co_return result;
     case kReissue:
+      if (const auto* title = context_.catalog.FindById(TitleId{record.ticket().title_id()});
+          title != nullptr && may_change_renditions)
+        ReselectTracks(*title, record);
       co_return co_await CallAsync<proto::StreamRecord>(&GroupAdmission::ReissueTicket, admission_, std::move(record));
     case kAdmit:
       co_return co_await ReserveReplica(std::move(record), /*may_downgrade=*/true);

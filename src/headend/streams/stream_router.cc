@@ -5,6 +5,7 @@
 
 #include "auth/ticket_renditions.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/admission/track_choice.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/catalog.pb.h"
 
@@ -26,8 +27,8 @@ constexpr Duration kOutageSampleInterval = 500ms;
 
 // `title` must have a current version.
 bool LacksRendition(const proto::TitleRecord& title) {
-  return std::ranges::any_of(RankRenditions(*FindCurrentVersion(title)),
-                             [&title](uint32_t rendition) { return ListServingReplicas(title, rendition).empty(); });
+  return std::ranges::any_of(ListCurrentParts(*FindCurrentVersion(title)),
+                             [&title](uint32_t part) { return ListServingReplicas(title, part).empty(); });
 }
 
 void KeepRendition(uint32_t rendition, std::vector<proto::Ticket>& candidates) {
@@ -59,7 +60,10 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
   const auto is_usable = [&](const auto& covered) {
     return IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
   };
-  return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable);
+  const auto is_serving = [](const proto::ReplicaRecord* replica) { return replica != nullptr && IsServing(*replica); };
+  return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable) &&
+         std::ranges::all_of(ListTrackReplicas(*catalog.FindByReplica(ReplicaId{ticket.replica_id()}), ticket),
+                             is_serving);
 }
 
 bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error) {
@@ -170,6 +174,8 @@ Task<std::vector<proto::Ticket>> StreamRouter::ListCandidates(proto::StreamRecor
   if (IsAdaptive(ticket) && LacksRendition(title) && IsCatalogBeingRestored())
     co_return MakeError(ErrorCode::kUnavailable, "a rendition of \"{}\" is being restored to the catalog; retry",
                         title.name());
+  if (const auto checked = CheckTracksRemain(*FindCurrentVersion(title), ticket); !checked)
+    co_return ForwardError(checked);
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
   ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);

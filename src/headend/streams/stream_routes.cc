@@ -3,11 +3,13 @@
 #include <bit>
 
 #include "auth/ticket_renditions.h"
+#include "auth/track_mask.h"
 #include "base/refusal.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/group_admission.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/admission/track_choice.h"
 #include "headend/cluster/command_order.h"
 #include "headend/streams/stream_id.h"
 #include "headend/streams/stream_transition.h"
@@ -40,7 +42,12 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
                      "the field \"age_ms\" is {}; expected the milliseconds since the first attempt, at most {}",
                      request.age_ms(), kMaxRequestAge / 1ms);
   }
+  if (request.audio().size() > kMaxReferenceLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"audio\" has {} bytes; expected at most {}",
+                     request.audio().size(), kMaxReferenceLength);
+  }
   proto::ViewerRequest viewer;
+  viewer.set_audio_choice(request.audio());
   viewer.set_request_id(request_id);
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
@@ -79,6 +86,7 @@ Result<Operation::Admit> MakeAdmission(const CatalogView& catalog, const proto::
     return MakeError(ErrorCode::kInvalidArgument, "cannot start \"{}\" at {} s: it lasts {} s", request.title(),
                      request.start_s(), duration_s);
   }
+  if (const auto checked = CheckAudioChoice(*version, request.audio()); !checked) return ForwardError(checked);
   Operation::Admit admit;
   admit.set_account(request.account());
   admit.set_title_id((*title)->title_id());
@@ -94,6 +102,7 @@ Json DescribeGroup(const proto::GroupConfig& config) {
   Json group;
   group["group"] = config.group();
   group["version"] = config.version();
+  group["parity_count"] = GetErasureScheme(config).parity_count();
   Json& slots = group["slots"];
   for (const auto& slot : config.slots())
     slots.push_back({{"viewer_address", slot.viewer_address()}, {"public_url", slot.public_url()}});
@@ -103,16 +112,39 @@ Json DescribeGroup(const proto::GroupConfig& config) {
 // Returns GrantInfo.renditions. `version` is that of `ticket`.
 Json DescribeRenditions(const GroupView& view, const proto::TitleInfo& version, const proto::Ticket& ticket) {
   Json renditions = Json::array();
-  const auto add_rendition = [&](const auto& covered) {
-    renditions.push_back(
-        {{"rendition", covered.rendition()},
-         {"bits_per_second", GetMeanBitrate(version.renditions(static_cast<int>(covered.rendition())))},
-         {"group", DescribeGroup(view.config)},
-         {"unavailable_slots", view.suspected_slots | view.unrebuilt_slots}});
+  const auto add_rendition = [&](uint32_t rendition, double bits_per_second) {
+    renditions.push_back({{"rendition", rendition},
+                          {"bits_per_second", bits_per_second},
+                          {"group", DescribeGroup(view.config)},
+                          {"unavailable_slots", view.suspected_slots | view.unrebuilt_slots}});
   };
-  add_rendition(ticket);
-  std::ranges::for_each(ticket.lower_renditions(), add_rendition);
+  for (const uint32_t index : RankRenditions(version)) {
+    const proto::RenditionInfo& rendition = version.renditions(static_cast<int>(index));
+    if (!HasTracks(ticket)) {
+      if (SelectRendition(ticket, index)) add_rendition(index, GetMeanBitrate(rendition));
+    } else if (!rendition.export_tracks().empty() && CoversTrack(ticket, rendition.export_tracks(0))) {
+      add_rendition(index, GetMeanBitrate(GetStorageInfo(version, rendition.export_tracks(0))));
+    }
+  }
   return renditions;
+}
+
+// Fills GrantInfo.tracks. `version` is that of `ticket`.
+Result<> DescribeTracks(const proto::TitleRecord& title, const proto::TitleInfo& version, const proto::Ticket& ticket,
+                        proto::GrantInfo& grant) {
+  for (const proto::ReplicaRecord* replica : ListTrackReplicas(title, ticket)) {
+    if (replica == nullptr)
+      return MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's tracks");
+    const proto::TrackInfo& info = version.tracks(static_cast<int>(replica->info().track()));
+    proto::TrackGrant& track = *grant.add_tracks();
+    track.set_index(replica->info().track());
+    track.set_track_id(info.track_id());
+    track.set_kind(info.kind());
+    track.set_language(info.language());
+    track.set_replica_id(replica->info().replica_id());
+    track.set_bits_per_second(info.storage().duration_us() > 0 ? GetMeanBitrate(info.storage()) : 0);
+  }
+  return {};
 }
 
 // Returns all slots but the two that send the first units from `position_us` on, if the units are about equally long.
@@ -156,10 +188,11 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   if (!IsAdaptive(ticket)) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
   if (ticket.delivery() == proto::Ticket::DIRECT && !view->HasPublicUrls()) ticket.set_delivery(proto::Ticket::GATEWAY);
   ticket.set_expiry_unix_s((context.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
-  const proto::TitleInfo& version =
-      *FindVersion(*context.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
+  const proto::TitleRecord& title = *context.catalog.FindById(TitleId{ticket.title_id()});
+  const proto::TitleInfo& version = *FindVersion(title, ticket.title_version());
 
   proto::GrantInfo grant;
+  if (const auto described = DescribeTracks(title, version, ticket, grant); !described) return ForwardError(described);
   grant.set_stream_id(ticket.stream_id());
   grant.set_resume_epoch(ticket.resume_epoch());
   grant.set_ticket(SignTicket(keys, ticket));
@@ -168,7 +201,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   const StripeMap map{GetErasureScheme(view->config), ticket.seed(), rendition->unit_count()};
   grant.set_deferrable_slots(EstimateDeferrableSlots(map, record.position_us(), rendition->duration_us()));
   grant.set_start_s(ToSeconds(Duration(std::min(record.position_us(), rendition->duration_us()))));
-  grant.set_bits_per_second(GetMeanBitrate(*rendition));
+  grant.set_bits_per_second(HasTracks(ticket) ? ticket.reserved_bits_per_second() : GetMeanBitrate(*rendition));
   grant.set_is_paused(record.is_paused());
   grant.set_has_player_report(ticket.link_id() != 0 && HasPlayerReport(record));
   grant.set_has_started_download(record.download_state() != proto::DOWNLOAD_STATE_NONE);
@@ -254,6 +287,16 @@ Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   auto viewer = MakeViewerRequest(*request, MakeResumeId(request->client_id(), request->sequence()), peers_);
   if (!viewer) co_return ForwardError(viewer);
   if (request->has_max_streams()) viewer->set_max_streams(request->max_streams());
+  if (!request->audio().empty()) {
+    // A mistyped choice must not evict the viewer.
+    const auto stream = co_await LookUpStream(call);
+    if (!stream) co_return stream;
+    const auto title = context_.catalog.LookUpTitle(TitleId{stream->ticket().title_id()});
+    const proto::TitleInfo* version = title ? FindCurrentVersion(**title) : nullptr;
+    if (version != nullptr) {
+      if (const auto checked = CheckAudioChoice(*version, request->audio()); !checked) co_return ForwardError(checked);
+    }
+  }
   Operation operation;
   *operation.mutable_resume()->mutable_viewer() = std::move(*viewer);
   operation.mutable_resume()->set_viewer_epoch(request->viewer_epoch());

@@ -1,6 +1,7 @@
 #include "headend/streams/stream_transition.h"
 
 #include "auth/ticket_renditions.h"
+#include "auth/track_mask.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/admission/reservation_tracker.h"
 
@@ -27,6 +28,7 @@ void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& recor
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
   viewer.set_audio(request.audio());
+  if (!request.audio_choice().empty()) viewer.set_audio_choice(request.audio_choice());
   viewer.clear_has_several_holders();
   if (request.has_max_streams() && !record.ticket().account().empty()) viewer.set_max_streams(request.max_streams());
 }
@@ -52,8 +54,9 @@ class GrantDecision {
 
     const bool has_rendition = IsAdaptive(request) ? IsAdaptive(ticket_) : admit.rendition() == ticket_.rendition();
     ChooseReservation(/*needs_other=*/!has_rendition || LosesPrefixXor(request));
-    const bool is_same_viewer =
-        IsTicketCurrent() && request.delivery() == ticket_.delivery() && request.link_id() == ticket_.link_id();
+    const bool is_same_viewer = IsTicketCurrent() && request.delivery() == ticket_.delivery() &&
+                                request.link_id() == ticket_.link_id() &&
+                                (request.audio_choice().empty() || request.audio_choice() == viewer_.audio_choice());
     if (is_same_viewer && record_.sequence() == 0) return Grant(Succession::kSameTicket);
     viewer_.set_admission_id(request.request_id());
     if (is_same_viewer) {
@@ -75,7 +78,7 @@ class GrantDecision {
                        record_.viewer_epoch(), resume.viewer_epoch());
     }
     ChooseReservation(/*needs_other=*/LosesPrefixXor(request) ||
-                      (request.audio() == proto::StreamViewer::ANY_RENDITION &&
+                      (!HasTracks(ticket_) && request.audio() == proto::StreamViewer::ANY_RENDITION &&
                        viewer_.audio() != proto::StreamViewer::ANY_RENDITION));
     viewer_.set_resume_id(request.request_id());
     return StartViewer(request);
