@@ -1,9 +1,10 @@
-# stripecast_add_library(NAME [DIRECTORIES directory...] [DEPENDS target...] [TEST_DEPENDS target...])
+# stripecast_add_library(NAME [DIRECTORIES directory...] [EXCLUDED_SOURCES path...] [DEPENDS target...]
+#                        [TEST_DEPENDS target...])
 #
 # Builds the .cc and .proto files of DIRECTORIES (by default the current one) as the library stripecast_NAME, and their
 # *_test.cc files as the test program NAME_test. Files named *_main.cc are left for add_executable.
 function(stripecast_add_library name)
-  cmake_parse_arguments(ARG "" "" "DIRECTORIES;DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "DIRECTORIES;EXCLUDED_SOURCES;DEPENDS;TEST_DEPENDS" ${ARGN})
   if(NOT ARG_DIRECTORIES)
     set(ARG_DIRECTORIES .)
   endif()
@@ -13,6 +14,7 @@ function(stripecast_add_library name)
     file(GLOB directory_files CONFIGURE_DEPENDS ${directory}/*.cc ${directory}/*.proto)
     list(APPEND files ${directory_files})
   endforeach()
+  list(REMOVE_ITEM files ${ARG_EXCLUDED_SOURCES})
   set(sources ${files})
   set(test_sources ${files})
   set(proto_files ${files})

@@ -13,13 +13,14 @@ constexpr Duration kMinTransferSlack = 2s;
 }  // namespace
 
 UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
-  const bool is_excluded = unit < schedule_.exclusion_end_unit() && GetStoringSlot(unit) == schedule_.excluded_slot();
-  return PlanRequest(unit, is_excluded, /*epoch=*/0);
+  const SlotMask excluded_slots = GetExcludedSlots(unit);
+  return PlanRequest(unit, HasSlot(excluded_slots, GetStoringSlot(unit)), /*epoch=*/0, /*offset=*/0, excluded_slots);
 }
 
 UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset,
                                   SlotMask avoided_slots) const {
   UnitPlan plan{GetStoringSlot(unit), is_reconstructed, GetPrefixBegin(unit), offset, epoch};
+  plan.q_prefix_length = GetQPrefixLength(unit);
   if (!is_reconstructed) return plan;
 
   plan.avoided_slots = avoided_slots & ~GetSlotBit(plan.sender);
@@ -30,8 +31,9 @@ UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_
     if (HasSlot(avoided_slots, plan.sender)) plan.sender = (plan.sender + 1) % map_.scheme.group_size();
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.
-    const auto terms =
-        PlanUnitReconstruction(map_, {unit, GetMirrorLevel(unit), avoided_slots, unit - plan.prefix_begin}).terms;
+    const auto terms = PlanUnitReconstruction(map_, {unit, GetMirrorLevel(unit), avoided_slots,
+                                                     unit - plan.prefix_begin, plan.q_prefix_length})
+                           .terms;
     plan.sender = map_.GetSlot(terms[MixHash(~map_.seed, unit) % terms.size()].piece);
   }
   return plan;
@@ -41,7 +43,9 @@ std::vector<UnitPlan> UnitPlanner::ListPlans(UnitIndex unit) const {
   std::vector<UnitPlan> plans;
   for (const proto::UnitRequest& request : schedule_.requests()) {
     if (request.unit() != unit) continue;
-    plans.push_back(PlanRequest(unit, request.is_reconstructed(), request.epoch(), request.offset()));
+    plans.push_back(
+        PlanRequest(unit, request.is_reconstructed(), request.epoch(), request.offset(), request.avoided_slots()));
+    if (request.is_reconstructed() && request.has_sender()) plans.back().sender = request.sender();
   }
   if (plans.empty()) plans.push_back(PlanUnit(unit));
   return plans;
@@ -49,7 +53,7 @@ std::vector<UnitPlan> UnitPlanner::ListPlans(UnitIndex unit) const {
 
 std::optional<UnitPlan> UnitPlanner::FindPlan(UnitIndex unit, SlotIndex sender) const {
   // Each report makes a node search for its next unit, and most units belong to other slots.
-  if (schedule_.requests().empty() && unit >= schedule_.exclusion_end_unit() && GetStoringSlot(unit) != sender) {
+  if (schedule_.requests().empty() && GetExcludedSlots(unit) == 0 && GetStoringSlot(unit) != sender) {
     return std::nullopt;
   }
   for (const UnitPlan& plan : ListPlans(unit)) {
@@ -61,6 +65,20 @@ std::optional<UnitPlan> UnitPlanner::FindPlan(UnitIndex unit, SlotIndex sender) 
 UnitIndex UnitPlanner::GetPrefixBegin(UnitIndex unit) const {
   if (!ticket_.has_prefix_xor()) return unit;
   return std::max(GetSegment(map_, GetMirrorLevel(unit), unit).begin, std::min(unit, schedule_.first_unit()));
+}
+
+uint32_t UnitPlanner::GetQPrefixLength(UnitIndex unit) const {
+  if (!ticket_.has_prefix_xor() || !map_.scheme.HasQParity()) return 0;
+  return std::min(unit % map_.scheme.data_count(), unit - std::min(unit, schedule_.first_unit()));
+}
+
+SlotMask UnitPlanner::GetExcludedSlots(UnitIndex unit) const {
+  SlotMask slots = 0;
+  for (const proto::Exclusion& exclusion : schedule_.exclusions()) {
+    if (unit < exclusion.end_unit() && exclusion.slot() < map_.scheme.group_size())
+      slots |= GetSlotBit(exclusion.slot());
+  }
+  return slots;
 }
 
 uint32_t UnitPlanner::GetMirrorLevel(UnitIndex unit) const {

@@ -11,17 +11,29 @@
 
 namespace stripecast {
 
+// What a reconstruction has left in a unit for the viewer to remove: multiples of the XOR of the `prefix_length` units
+// before it, and of the part of Q that the `q_prefix_length` units before it contribute. A length is 0 if its
+// coefficient is. See UnitReconstruction.
+struct PrefixWeights {
+  uint32_t prefix_length = 0;
+  uint32_t q_prefix_length = 0;
+  FieldElement prefix_coefficient = 0;
+  FieldElement q_prefix_coefficient = 0;
+  auto operator<=>(const PrefixWeights&) const = default;
+};
+
 // Who sends a unit, and in what form.
 struct UnitPlan {
   SlotIndex sender = 0;
   bool is_reconstructed = false;
-  // A reconstruction yields the XOR of the units from this one to the planned one. The viewer holds the earlier ones.
+  // The first unit of the XOR that the viewer holds, which a reconstruction need not read.
   UnitIndex prefix_begin = 0;
   // See proto::UnitRequest.
   uint32_t offset = 0;
   uint64_t epoch = 0;
   // The slots, besides the unit's own, that the viewer wants a reconstruction not to read.
   SlotMask avoided_slots = 0;
+  uint32_t q_prefix_length = 0;  // The units in the viewer's part of Q.
   auto operator<=>(const UnitPlan&) const = default;
 };
 
@@ -45,10 +57,14 @@ class UnitPlanner {
   // Returns the plans in effect, oldest first: two for a hedged unit, and otherwise one.
   [[nodiscard]] std::vector<UnitPlan> ListPlans(UnitIndex unit) const;
   [[nodiscard]] std::optional<UnitPlan> FindPlan(UnitIndex unit, SlotIndex sender) const;
+  [[nodiscard]] const StripeMap& map() const { return map_; }
   [[nodiscard]] SlotIndex GetStoringSlot(UnitIndex unit) const { return map_.GetSlot(PieceId::ForUnit(unit)); }
 
   // Returns the first unit of the XOR that the viewer holds when `unit` is next; `unit` itself if it holds none.
   [[nodiscard]] UnitIndex GetPrefixBegin(UnitIndex unit) const;
+  // Returns the number of units before `unit` whose part of Q the viewer holds then.
+  [[nodiscard]] uint32_t GetQPrefixLength(UnitIndex unit) const;
+  [[nodiscard]] SlotMask GetExcludedSlots(UnitIndex unit) const;
   [[nodiscard]] uint32_t GetMirrorLevel(UnitIndex unit) const;
   // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
   [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;

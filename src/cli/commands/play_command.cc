@@ -28,6 +28,9 @@ class PlayCommand {
                       ->type_name("SECONDS")
                       ->check(MakeRangeValidator(0, 1e6));
     auto* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
+    app.add_option("--audio", request_.adaptivity.audio,
+                   "The language, name or id of the audio track [the default one]")
+        ->type_name("TRACK");
     auto* account = app.add_option("--account", request_.account, "An account reference to store with the stream");
     app.add_option("--max-streams", request_.max_streams, "Revoke the account's oldest streams beyond this number")
         ->needs(account);
@@ -58,7 +61,8 @@ class PlayCommand {
     request_.start_time = FromSeconds(start_s_);
     auto admission = session.AwaitResult<AdmissionResult>([&](auto done) {
       if (resumed_stream_id_.empty()) return streams.AdmitStream(request_, std::move(done));
-      streams.ResumeStream(GetValueOrThrow(ParseId<StreamId>(resumed_stream_id_)), std::move(done));
+      streams.ResumeStreamAs(GetValueOrThrow(ParseId<StreamId>(resumed_stream_id_)), request_.adaptivity,
+                             std::move(done));
     });
     if (!admission) ThrowError("{}", admission.error().message);
     return std::move(*admission);

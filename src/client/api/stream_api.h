@@ -21,7 +21,7 @@ struct Adaptivity {
   bool has_separate_audio = false;
   bool needs_any_two_renditions = false;
   bool is_direct = false;  // Requests the delivery DIRECT. The grant's ticket states whether it has that.
-  std::string audio;  // For a viewer that is not adaptive.
+  std::string audio;       // For a viewer that is not adaptive.
 };
 
 struct AdmissionRequest {

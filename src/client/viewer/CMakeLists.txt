@@ -1,1 +1,1 @@
-stripecast_add_library(viewer DEPENDS stripecast_protocol TEST_DEPENDS stripecast_simulation)
+stripecast_add_library(viewer DEPENDS stripecast_protocol stripecast_interleaver TEST_DEPENDS stripecast_simulation)

@@ -3,18 +3,16 @@
 namespace stripecast {
 namespace {
 
-// If several slots stay faulty for this long, a head-end may know other addresses or another replica.
+// If too many slots stay faulty for this long, a head-end may know other addresses or another replica.
 constexpr Duration kRenewalDelay = 5s;
 
 }  // namespace
 
 SlotMask ExclusionController::Reset(SlotMask unavailable_slots, bool is_new_group) {
-  if (is_new_group) policy_ = {};
-  policy_.Update(unavailable_slots, session_.loop.Now());
-  const std::optional<SlotIndex> slot = policy_.excluded_slot();
-  if (!slot) return 0;
-  session_.state.ExcludeSlot(*slot);
-  return GetSlotBit(*slot) & unavailable_slots;
+  if (is_new_group || !policy_) policy_.emplace(session_.state.scheme().parity_count());
+  policy_->Update(unavailable_slots, session_.loop.Now());
+  session_.state.SetExcludedSlots(policy_->excluded_slots(), session_.loop.Now());
+  return policy_->excluded_slots() & unavailable_slots;
 }
 
 void ExclusionController::Update() {
@@ -28,23 +26,30 @@ void ExclusionController::Update() {
   const SlotMask faulty_slots = links.GetFaultySlots();
   renewal_time_ = links.IsGroupReadable() ? TimePoint::max() : std::min(renewal_time_, now + kRenewalDelay);
 
-  const std::optional<SlotIndex> previous_slot = policy_.excluded_slot();
-  policy_.Update(faulty_slots, now);
-  timer_.StartAt(std::min(policy_.GetNextUpdateTime(), renewal_time_));
-  const std::optional<SlotIndex> slot = policy_.excluded_slot();
-  if (slot == previous_slot) return;
+  const SlotMask previous_slots = policy_->excluded_slots();
+  policy_->Update(faulty_slots, now);
+  timer_.StartAt(std::min(policy_->GetNextUpdateTime(), renewal_time_));
+  const SlotMask slots = policy_->excluded_slots();
+  if (slots == previous_slots) return;
 
-  if (slot) {
-    requester_.ExcludeSlot(*slot);
-    // A node that does not receive its exclusion would keep sending, so it must answer or lose its connection.
-    if (!HasSlot(links.failed_slots(), *slot)) links.Fence(*slot, session_.reporter.MakeReport());
+  const SlotMask new_slots = slots & ~previous_slots;
+  if (new_slots != 0) {
+    requester_.ExcludeSlots(slots);
   } else {
-    session_.state.EndExclusion(now);
+    session_.state.SetExcludedSlots(slots, now);
     session_.reporter.QueueForAll();
   }
+  // A node that does not receive its exclusion would keep sending, so it must answer or lose its connection.
+  for (SlotIndex slot = 0; slot < links.group_size(); ++slot) {
+    if (HasSlot(new_slots & ~links.failed_slots(), slot)) links.Fence(slot, session_.reporter.MakeReport());
+  }
   if (session_.state.schedule().generation() == 0) return;  // No unit has a sender yet, so none has changed.
-  if (previous_slot) session_.observer.OnSlotReturned(*previous_slot);
-  if (slot && !links.is_closed()) session_.observer.OnSlotExcluded(*slot, links.GetFaultReason(*slot));
+  for (SlotIndex slot = 0; slot < links.group_size() && !links.is_closed(); ++slot) {
+    if (HasSlot(previous_slots & ~slots, slot)) session_.observer.OnSlotReturned(slot);
+  }
+  for (SlotIndex slot = 0; slot < links.group_size() && !links.is_closed(); ++slot) {
+    if (HasSlot(new_slots, slot)) session_.observer.OnSlotExcluded(slot, links.GetFaultReason(slot));
+  }
 }
 
 }  // namespace stripecast

@@ -14,7 +14,7 @@ class ExclusionController {
   ExclusionController(const SessionContext& session, UnitRequester& requester, GrantRenewal& renewal)
       : session_(session), requester_(requester), renewal_(renewal), timer_(session.loop, [this] { Update(); }) {}
 
-  // Starts over with new connections, excludes one of `unavailable_slots`, and returns the mask of that slot.
+  // Starts over with new connections, excludes as many of `unavailable_slots` as it can, and returns those.
   SlotMask Reset(SlotMask unavailable_slots, bool is_new_group);
   // Call after the faulty slots may have changed.
   void Update();
@@ -23,7 +23,7 @@ class ExclusionController {
   const SessionContext& session_;
   UnitRequester& requester_;
   GrantRenewal& renewal_;
-  FailoverPolicy policy_;
+  std::optional<FailoverPolicy> policy_;  // From the first Reset on.
   TimePoint renewal_time_ = TimePoint::max();
   PauseTolerantTimer timer_;
 };

@@ -1,5 +1,7 @@
 #include "client/viewer/hedge_controller.h"
 
+#include <bit>
+
 namespace stripecast {
 namespace {
 
@@ -81,9 +83,11 @@ void HedgeController::BeginRound(std::span<const ExpectedUnit> units) {
     if (unit.due_time > now) break;
     for (const UnitPlan& plan : session_.state.planner().ListPlans(unit.index)) {
       round.probed_slots |= GetSlotBit(plan.sender);
-      const UnitPlan hedge = requester_.PlanSuffix(unit.index, !plan.is_reconstructed);
+      const UnitPlan hedge = requester_.PlanHedge(unit.index, plan);
       if (unit.probe_time <= now && !requester_.NeedsSuspectedSlot(unit.index, hedge)) {
         round.probed_slots |= GetSlotBit(hedge.sender);
+        const auto bypass = hedge.is_reconstructed ? requester_.PlanBypass(unit.index, hedge) : std::nullopt;
+        if (bypass) round.probed_slots |= GetSlotBit(bypass->sender);
       }
     }
   }
@@ -175,6 +179,15 @@ SlotMask HedgeController::FindUnresponsiveSlots(const Round& round, std::span<co
   return slots & round.probed_slots;
 }
 
+void HedgeController::RedirectHedge(UnitIndex unit, const std::vector<UnitPlan>& plans, SlotMask unresponsive_slots) {
+  const UnitPlan& hedge = plans.back();
+  if (plans.front().is_reconstructed || !hedge.is_reconstructed || hedge.avoided_slots != 0) return;
+  if (HasSlot(unresponsive_slots, hedge.sender)) requester_.RecordLateSlot(hedge.sender);
+  // A new chain loses the progress of this one, so it needs evidence against one of its slots.
+  if (requester_.FindLateSlot(GetSlotBit(plans.front().sender)) == 0) return;
+  if (const auto bypass = requester_.PlanBypass(unit, hedge)) requester_.SetRequests(unit, {plans.front(), *bypass});
+}
+
 void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& unit, SlotMask unresponsive_slots) {
   const std::vector<UnitPlan> plans = session_.state.planner().ListPlans(unit.index);
   const UnitPlan& original = plans.front();
@@ -185,17 +198,29 @@ void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& uni
     const bool has_hedge_begun = session_.assembler.HasTransfer(unit.index, hedge_sender);
     const HedgeOutcome outcome =
         DecideHedgeOutcome(evidence, has_hedge_begun ? CollectEvidence(round, unit, hedge_sender) : TransferEvidence{});
-    if (outcome == HedgeOutcome::kUndecided) return;
+    if (outcome == HedgeOutcome::kUndecided) {
+      if (!has_hedge_begun && !evidence.is_group_late) RedirectHedge(unit.index, plans, unresponsive_slots);
+      return;
+    }
     const bool has_hedge_won = outcome == HedgeOutcome::kHedgeWins;
     requester_.AbortSlowTransfer(unit.index, (has_hedge_won ? original : plans.back()).sender);
     return requester_.SetRequests(unit.index, {has_hedge_won ? plans.back() : original});
   }
 
   const std::pair key(session_.state.schedule().generation(), unit.index);
-  const bool is_path_suspect = (unresponsive_slots & ~GetSlotBit(original.sender)) != 0;
+  // More slots seem faulty than the parities cover.
+  const SlotMask other_slots = unresponsive_slots & ~GetSlotBit(original.sender);
+  const bool is_path_suspect =
+      other_slots != 0 && !session_.state.scheme().CanTolerate(other_slots | GetSlotBit(original.sender) |
+                                                               (session_.links.GetFaultySlots()));
   const bool was_hedged = hedged_units_.contains(key);
   if (!ShouldHedge(evidence, is_path_suspect, was_hedged)) return;
-  const UnitPlan hedge = requester_.PlanSuffix(unit.index, !original.is_reconstructed);
+  if (other_slots != 0) requester_.RecordLateSlot(std::countr_zero(other_slots));
+  const UnitPlan hedge = requester_.PlanHedge(unit.index, original);
+  // A sender that waits for its chain is not the cause.
+  if (!original.is_reconstructed || session_.assembler.HasTransfer(unit.index, original.sender) ||
+      !evidence.has_answered)
+    requester_.RecordLateSlot(original.sender);
   if (requester_.NeedsSuspectedSlot(unit.index, hedge)) {
     // That slot may only be slow, which is worth one attempt if the sender is silent. The only other source is a new
     // connection, which does not inherit TCP's retransmission backoff.

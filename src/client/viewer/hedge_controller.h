@@ -52,6 +52,8 @@ class HedgeController {
   [[nodiscard]] bool IsOnlySender(SlotIndex sender) const;
   [[nodiscard]] TransferEvidence CollectEvidence(const Round& round, const ExpectedUnit& unit, SlotIndex sender) const;
   [[nodiscard]] SlotMask FindUnresponsiveSlots(const Round& round, std::span<const ExpectedUnit> units) const;
+  // Lets a hedged reconstruction that has not begun bypass a second slow slot.
+  void RedirectHedge(UnitIndex unit, const std::vector<UnitPlan>& plans, SlotMask unresponsive_slots);
   void UpdateRequests(const Round& round, const ExpectedUnit& unit, SlotMask unresponsive_slots);
 
   const SessionContext& session_;

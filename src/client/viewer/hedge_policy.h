@@ -30,7 +30,8 @@ enum class SenderState : uint8_t {
 
 SenderState ClassifySender(const TransferEvidence& evidence);
 
-// `is_path_suspect` means that another node is unresponsive too, so the viewer's own path is the likely cause.
+// `is_path_suspect` means that more nodes are unresponsive than the parities cover, so the viewer's own path is the
+// likely cause.
 bool ShouldHedge(const TransferEvidence& evidence, bool is_path_suspect, bool was_hedged);
 
 enum class HedgeOutcome : uint8_t { kUndecided, kOriginalWins, kHedgeWins };

@@ -15,7 +15,8 @@ namespace stripecast {
 // Lets a replaced node return with its disk, which may have the only copy of a lost unit.
 constexpr Duration kLostUnitTimeout = 20s;
 
-// A complete unit that has passed verification.
+// A complete unit that has passed verification. For a title that is stored as tracks, it is a unit of the video and the
+// audio that starts during it, as part of one fragmented MP4 stream.
 struct ReceivedUnit {
   UnitIndex index = 0;
   Buffer data;

@@ -2,6 +2,7 @@
 
 #include "auth/credentials.h"
 #include "auth/ticket_renditions.h"
+#include "auth/track_mask.h"
 #include "protocol/group_config.h"
 #include "rpc/error_info.h"
 
@@ -52,6 +53,7 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   requester_.AbortSlowTransfers();
   state_.Seek(unit, needs_pre_roll, loop_.Now());
   assembler_.Restart(state_.schedule().first_unit());
+  if (joiner_) joiner_->Restart();
   reporter_.QueueForAll();
   requester_.Reset();
   loss_time_ = TimePoint::max();
@@ -204,6 +206,10 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
   if (GetTimeline().unit_count() > 0 || !subscribed.has_timeline()) return;
   auto timeline = Timeline::FromProto(subscribed.timeline());
   if (!timeline) return Fail(timeline.error());
+  if (HasTracks(state_.ticket())) {
+    joiner_.emplace(timeline->init_segment(), subscribed.audio_init_segment());
+    timeline->set_init_segment(joiner_->init_segment());
+  }
   state_.SetTimeline(std::move(*timeline));
   start_unit_ = GetTimeline().FindUnit(start_time_);
   state_.SetPosition(options_.stores_granted_position ? std::optional(start_unit_) : std::nullopt,
@@ -253,10 +259,16 @@ void StreamSessionImpl::HandleUnitArrival(UnitIndex unit) {
     assembler_.Discard(unit, DiscardCause::kEarly);
   }
   while (!links_.is_closed()) {
-    std::optional<ReceivedUnit> next = assembler_.PopUnit();
+    std::optional<AssembledUnit> next = assembler_.PopUnit();
     if (!next) break;
     loss_time_ = TimePoint::max();
     next->is_pre_roll = next->index < state_.seek_target();
+    if (joiner_) {
+      auto joined = joiner_->JoinUnit(*next);
+      if (!joined) return Fail(joined.error());
+      next->data = std::move(*joined);
+      next->checksum = ComputeChecksum(next->data.span());
+    }
     observer_.OnUnitReceived(*next);
   }
   startup_.Update();

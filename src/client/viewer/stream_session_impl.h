@@ -3,6 +3,7 @@
 #include "client/viewer/exclusion_controller.h"
 #include "client/viewer/hedge_controller.h"
 #include "client/viewer/startup_controller.h"
+#include "client/viewer/track_joiner.h"
 
 namespace stripecast {
 
@@ -60,6 +61,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   HedgeController hedging_{context_, requester_};
   ExclusionController exclusion_{context_, requester_, renewal_};
   StartupController startup_{context_, [this] { hedging_.StartTimer(); }};
+  std::optional<TrackJoiner> joiner_;  // For a title that is stored as tracks.
   std::string media_description_;
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;

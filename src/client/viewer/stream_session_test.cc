@@ -54,7 +54,6 @@ struct FakeNode final : Channel::Handler {
     slice.set_is_first(is_first);
     slice.set_unit_length(kUnitLength);
     slice.set_unit_checksum(ComputeChecksum(data.span()));
-    slice.set_prefix_begin(unit);
     slice.mutable_following_unit_lengths()->Resize(4, kUnitLength);
     channel->Send(message, data.Slice(offset, length));
   }

@@ -16,7 +16,7 @@ void StreamState::SetReplica(const proto::Ticket& ticket, ErasureScheme scheme, 
   acknowledging_slots_ = 0;
   schedule_.set_first_unit(next_unit);
   schedule_.clear_requests();
-  schedule_.set_exclusion_end_unit(0);
+  schedule_.clear_exclusions();
   schedule_.set_mirror_level(ticket.mirror_level());
   schedule_.set_mirror_change_unit(0);
 }
@@ -50,7 +50,9 @@ void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   schedule_.set_is_ramping_up(true);
   schedule_.set_startup_end_unit(unit + 1);
   schedule_.set_mirror_change_unit(0);
-  if (schedule_.exclusion_end_unit() != kMaxUnitCount) schedule_.set_exclusion_end_unit(0);
+  auto& exclusions = *schedule_.mutable_exclusions();
+  const auto is_ending = [](const proto::Exclusion& exclusion) { return exclusion.end_unit() != kMaxUnitCount; };
+  exclusions.erase(std::remove_if(exclusions.begin(), exclusions.end(), is_ending), exclusions.end());
   SetPlayback(timeline_.GetStartTime(unit), proto::Schedule::STARTING, now);
 }
 
@@ -109,13 +111,21 @@ bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   return !position_.needs_acknowledgement();
 }
 
-void StreamState::ExcludeSlot(SlotIndex slot) {
-  schedule_.set_excluded_slot(slot);
-  schedule_.set_exclusion_end_unit(kMaxUnitCount);
-}
-
-void StreamState::EndExclusion(TimePoint now) {
-  schedule_.set_exclusion_end_unit(std::min(FindUnreleasedUnit(now), kMaxUnitCount - 1));
+void StreamState::SetExcludedSlots(SlotMask slots, TimePoint now) {
+  const auto previous_exclusions = std::exchange(*schedule_.mutable_exclusions(), {});
+  const auto add_exclusion = [this](SlotIndex slot, UnitIndex end_unit) {
+    proto::Exclusion& exclusion = *schedule_.add_exclusions();
+    exclusion.set_slot(slot);
+    exclusion.set_end_unit(end_unit);
+  };
+  for (SlotIndex slot = 0; slot < map_.scheme.group_size(); ++slot) {
+    if (HasSlot(slots, slot)) add_exclusion(slot, kMaxUnitCount);
+  }
+  for (const proto::Exclusion& exclusion : previous_exclusions) {
+    if (HasSlot(slots, exclusion.slot()) || std::cmp_equal(schedule_.exclusions_size(), map_.scheme.parity_count()))
+      continue;
+    add_exclusion(exclusion.slot(), std::min({exclusion.end_unit(), FindUnreleasedUnit(now), kMaxUnitCount - 1}));
+  }
 }
 
 void StreamState::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans) {
@@ -129,6 +139,9 @@ void StreamState::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans
     request.set_is_reconstructed(plan.is_reconstructed);
     request.set_offset(plan.offset);
     request.set_epoch(plan.epoch);
+    request.set_avoided_slots(plan.avoided_slots);
+    if (plan.sender != PlanNewRequest(unit, plan.is_reconstructed, 0, plan.avoided_slots).sender)
+      request.set_sender(plan.sender);
     last_epoch_ = std::max(last_epoch_, plan.epoch);
   }
 }

@@ -52,12 +52,13 @@ class StreamState {
     schedule_.set_downlink_bytes_per_second(static_cast<uint64_t>(bytes_per_second));
   }
   void RecordDownlinkOverflow() { schedule_.set_is_downlink_overflowing(true); }
-  void ExcludeSlot(SlotIndex slot);
-  // The excluded slot sends those of its units that are not yet released.
-  void EndExclusion(TimePoint now);
+  // A slot that is no longer among `slots` sends those of its units that are not yet released, or all of them if the
+  // schedule has no room for its exclusion.
+  void SetExcludedSlots(SlotMask slots, TimePoint now);
   // Returns a plan with an epoch that no earlier request for `unit` has used.
-  [[nodiscard]] UnitPlan PlanNewRequest(UnitIndex unit, bool is_reconstructed, uint32_t offset) const {
-    return planner_.PlanRequest(unit, is_reconstructed, last_epoch_ + 1, offset);
+  [[nodiscard]] UnitPlan PlanNewRequest(UnitIndex unit, bool is_reconstructed, uint32_t offset,
+                                        SlotMask avoided_slots = 0) const {
+    return planner_.PlanRequest(unit, is_reconstructed, last_epoch_ + 1, offset, avoided_slots);
   }
   // Replaces the requests for `unit`.
   void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);

@@ -8,12 +8,19 @@
 namespace stripecast {
 namespace {
 
+// Of a unit with its audio.
+constexpr size_t kMaxPushedLength = 2 * size_t{kMaxUnitLength};
+
 auto ListTransfers(auto& transfers, UnitIndex unit) {
   const auto [begin, end] = transfers.equal_range(unit);
   return std::ranges::subrange(begin, end) | std::views::values;
 }
 
-ByteSpan GetSuffix(ByteSpan bytes, size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
+// Returns the bytes of [begin, end) that exist.
+ByteSpan GetRange(ByteSpan bytes, size_t begin, size_t end) {
+  bytes = bytes.first(std::min(end, bytes.size()));
+  return bytes.subspan(std::min(begin, bytes.size()));
+}
 
 }  // namespace
 
@@ -21,6 +28,7 @@ void UnitAssembler::Restart(UnitIndex first_unit) {
   next_unit_ = first_unit;
   transfers_.clear();
   prefix_ = {};
+  q_prefix_.clear();
 }
 
 Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length) {
@@ -30,15 +38,24 @@ Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice
   if (slice.is_first()) {
     for (Transfer& transfer : ListTransfers(transfers_, unit)) transfer.is_superseded |= transfer.sender == sender;
     const auto other = transfers_.find(unit);
-    const bool is_decodable = slice.prefix_begin() == unit || slice.prefix_begin() == planner_.GetPrefixBegin(unit);
+    const PrefixWeights weights{slice.prefix_length(), slice.q_prefix_length(),
+                                static_cast<FieldElement>(slice.prefix_coefficient()),
+                                static_cast<FieldElement>(slice.q_prefix_coefficient())};
+    const bool is_decodable =
+        (weights.prefix_coefficient == 0 || weights.prefix_length == unit - planner_.GetPrefixBegin(unit)) &&
+        (weights.q_prefix_coefficient == 0 || weights.q_prefix_length == planner_.GetQPrefixLength(unit));
+    size_t audio_length = 0;
+    for (const proto::AudioPart& part : slice.audio_parts()) audio_length += part.length();
     if (!is_decodable || slice.offset() > GetReceivedLength(unit) || slice.offset() >= slice.unit_length() ||
-        slice.unit_length() > kMaxUnitLength ||
+        slice.unit_length() > kMaxPushedLength || audio_length >= slice.unit_length() ||
         (other != transfers_.end() && other->second.data.size() != slice.unit_length())) {
       return {};
     }
     transfers_.emplace(unit, Transfer{.sender = sender,
-                                      .prefix_begin = slice.prefix_begin(),
+                                      .weights = weights,
                                       .expected_checksum = slice.unit_checksum(),
+                                      .audio_parts = {slice.audio_parts().begin(), slice.audio_parts().end()},
+                                      .stored_length = slice.unit_length() - audio_length,
                                       .data = Buffer::Allocate(slice.unit_length()),
                                       .begin = slice.offset(),
                                       .end = slice.offset(),
@@ -69,9 +86,10 @@ bool UnitAssembler::FinishSlice(SlotIndex sender, const proto::UnitSlice& slice,
   for (Transfer& transfer : ListTransfers(transfers_, slice.unit())) {
     if (transfer.sender != sender || !std::exchange(transfer.is_receiving, false)) continue;
     if (HasArrived(slice.unit())) break;
-    if (transfer.prefix_begin == slice.unit()) {
+    if (transfer.weights == PrefixWeights()) {
+      const size_t end = std::min(transfer.slice_offset + length, transfer.stored_length);
       transfer.received_checksum =
-          ComputeChecksum(transfer.data.span().subspan(transfer.slice_offset, length), transfer.received_checksum);
+          ComputeChecksum(GetRange(transfer.data.span(), transfer.slice_offset, end), transfer.received_checksum);
     }
     transfer.slice_offset += length;
     transfer.end = transfer.slice_offset;
@@ -81,19 +99,26 @@ bool UnitAssembler::FinishSlice(SlotIndex sender, const proto::UnitSlice& slice,
   return false;
 }
 
-std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
+std::optional<AssembledUnit> UnitAssembler::PopUnit() {
   if (!HasArrived(next_unit_)) return std::nullopt;
-  ReceivedUnit unit{.index = next_unit_, .is_reconstructed = IsReconstructed(next_unit_)};
+  AssembledUnit unit{{.index = next_unit_, .is_reconstructed = IsReconstructed(next_unit_)}};
   const Transfer& transfer = MergeTransfers(next_unit_);
-  if (transfer.received_checksum != transfer.expected_checksum) {
+  bool is_correct = transfer.received_checksum == transfer.expected_checksum;
+  for (size_t offset = transfer.stored_length; const proto::AudioPart& part : transfer.audio_parts) {
+    unit.audio_parts.emplace_back(part.unit(), transfer.data.Slice(offset, part.length()));
+    is_correct &= ComputeChecksum(unit.audio_parts.back().second.span()) == part.checksum();
+    offset += part.length();
+  }
+  if (!is_correct) {
     Discard(next_unit_, DiscardCause::kCorrupt);
     return std::nullopt;
   }
-  unit.data = transfer.data;
+  unit.data = transfer.data.Slice(0, transfer.stored_length);
   unit.checksum = transfer.received_checksum;
   unit.arrival_time = transfer.arrival_time;
   transfers_.erase(next_unit_++);
   AddToPrefix(unit.index, unit.data);
+  AddToQPrefix(unit.index, unit.data);
   return unit;
 }
 
@@ -132,20 +157,18 @@ bool UnitAssembler::IsReconstructed(UnitIndex unit) const {
 UnitAssembler::Transfer& UnitAssembler::MergeTransfers(UnitIndex unit) {
   const auto transfers = ListTransfers(transfers_, unit);
   Transfer merged = *std::ranges::find_if(transfers, &Transfer::IsComplete);
-  if (merged.begin > 0 || merged.prefix_begin != unit) {
+  if (merged.begin > 0 || merged.weights != PrefixWeights()) {
     size_t undecoded_length = merged.end;
     const auto decode_range = [&](const Transfer& transfer) {
       if (transfer.begin >= undecoded_length || transfer.end < undecoded_length) return;
-      const MutableByteSpan output = merged.data.mutable_span().first(undecoded_length).subspan(transfer.begin);
-      XorBytes(transfer.data.span().subspan(transfer.begin),
-               transfer.prefix_begin < unit ? GetSuffix(prefix_.span(), transfer.begin) : ByteSpan(), output);
+      RemovePrefixes(transfer, merged.data.mutable_span().first(undecoded_length).subspan(transfer.begin));
       undecoded_length = transfer.begin;
     };
     decode_range(merged);
     std::ranges::for_each(transfers | std::views::reverse, decode_range);
     merged.begin = 0;
-    merged.prefix_begin = unit;
-    merged.received_checksum = ComputeChecksum(merged.data.span());
+    merged.weights = {};
+    merged.received_checksum = ComputeChecksum(merged.data.span().first(merged.stored_length));
   }
   if (const size_t byte_count = CountReceivedBytes(unit); byte_count > merged.end) {
     on_discard_({unit, byte_count - merged.end, DiscardCause::kDuplicate});
@@ -153,6 +176,21 @@ UnitAssembler::Transfer& UnitAssembler::MergeTransfers(UnitIndex unit) {
   const auto [first, end] = transfers_.equal_range(unit);
   transfers_.erase(std::next(first), end);
   return first->second = std::move(merged);
+}
+
+void UnitAssembler::RemovePrefixes(const Transfer& transfer, MutableByteSpan output) const {
+  const ByteSpan prefix = GetRange(prefix_.span(), transfer.begin, transfer.stored_length);
+  const PrefixWeights& weights = transfer.weights;
+  XorBytes(transfer.data.span().subspan(transfer.begin), weights.prefix_coefficient == 1 ? prefix : ByteSpan(), output);
+  if (weights.prefix_coefficient > 1) AddScaledBytes(weights.prefix_coefficient, prefix, output);
+  if (weights.q_prefix_coefficient > 0)
+    AddScaledBytes(weights.q_prefix_coefficient, GetRange(q_prefix_, transfer.begin, transfer.stored_length), output);
+}
+
+void UnitAssembler::AddToQPrefix(UnitIndex unit, const Buffer& data) {
+  if (planner_.GetQPrefixLength(unit + 1) == 0) return q_prefix_.clear();
+  q_prefix_.resize(std::max(q_prefix_.size(), data.size()));
+  AddScaledBytes(planner_.map().GetCoefficient(PieceKind::kQParity, unit), data.span(), q_prefix_);
 }
 
 void UnitAssembler::AddToPrefix(UnitIndex unit, const Buffer& data) {

@@ -1,10 +1,16 @@
 #include "client/viewer/unit_requester.h"
 
+#include <bit>
+
+#include "erasure/reconstruction_plan.h"
+
 namespace stripecast {
 namespace {
 
 // A postponement needs only this lead, because the node's copy of the playhead has had the same delay on its way.
 constexpr Duration kReleaseCheckLead = 100ms;
+// A slot sends one unit of a stripe, which lasts up to 28 s.
+constexpr Duration kLateSlotMemory = 30s;
 
 }  // namespace
 
@@ -19,12 +25,58 @@ UnitRequester::UnitRequester(const SessionContext& session, Callback<> on_redire
       })) {}
 
 UnitPlan UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const {
-  return session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit));
+  const UnitPlanner& planner = session_.state.planner();
+  SlotMask avoided_slots = GetSlotBit(planner.GetStoringSlot(unit));
+  const SlotMask faulty_slots = session_.links.GetFaultySlots();
+  const SlotMask excluded_slots = planner.GetExcludedSlots(unit);
+  for (SlotMask slots : {faulty_slots & excluded_slots, faulty_slots, FindLateSlot(avoided_slots), excluded_slots}) {
+    for (; slots != 0; slots &= slots - 1) {
+      const SlotMask extended_slots = avoided_slots | GetSlotBit(std::countr_zero(slots));
+      if (session_.state.scheme().CanTolerate(extended_slots)) avoided_slots = extended_slots;
+    }
+  }
+  return session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit),
+                                       avoided_slots);
+}
+
+UnitPlan UnitRequester::PlanHedge(UnitIndex unit, const UnitPlan& original) const {
+  if (original.is_reconstructed &&
+      HasSlot(session_.links.GetFaultySlots(), session_.state.planner().GetStoringSlot(unit))) {
+    if (const std::optional<UnitPlan> bypass = PlanBypass(unit, original)) return *bypass;
+  }
+  return PlanSuffix(unit, !original.is_reconstructed);
+}
+
+std::optional<UnitPlan> UnitRequester::PlanBypass(UnitIndex unit, const UnitPlan& slow) const {
+  const UnitPlanner& planner = session_.state.planner();
+  const SlotMask storing_slot = GetSlotBit(planner.GetStoringSlot(unit));
+  if (!session_.state.scheme().HasQParity() || (session_.links.GetFaultySlots() & ~storing_slot) != 0)
+    return std::nullopt;
+  const SlotIndex sender = ChooseAlternateSender(planner.map(), unit, GetSlotBit(slow.sender));
+  // The viewer cannot see which hop holds up a chain. Without a slot that was late for it, it suspects the last.
+  const SlotMask late_slot = FindLateSlot(storing_slot | slow.avoided_slots | GetSlotBit(sender));
+  UnitPlan plan = session_.state.PlanNewRequest(
+      unit, /*is_reconstructed=*/true, session_.assembler.GetReceivedLength(unit),
+      late_slot != 0 && !session_.assembler.HasTransfer(unit, slow.sender) ? late_slot : GetSlotBit(slow.sender));
+  plan.sender = sender;
+  return plan;
+}
+
+SlotMask UnitRequester::FindLateSlot(SlotMask ignored_slots) const {
+  SlotMask late_slot = 0;
+  TimePoint latest_time = session_.loop.Now() - kLateSlotMemory;
+  for (const auto& [slot, time] : late_times_) {
+    if (HasSlot(ignored_slots, slot) || time <= latest_time) continue;
+    latest_time = time;
+    late_slot = GetSlotBit(slot);
+  }
+  return late_slot;
 }
 
 bool UnitRequester::NeedsSuspectedSlot(UnitIndex unit, const UnitPlan& plan) const {
   const SlotMask storing_slot = GetSlotBit(session_.state.planner().GetStoringSlot(unit));
-  return (session_.links.suspected_slots() & (plan.is_reconstructed ? ~storing_slot : storing_slot)) != 0;
+  const SlotMask needed_slots = plan.is_reconstructed ? ~(storing_slot | plan.avoided_slots) : storing_slot;
+  return (session_.links.suspected_slots() & needed_slots) != 0;
 }
 
 void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans) {
@@ -77,7 +129,7 @@ void UnitRequester::WatchNextRelease() {
   }
 }
 
-void UnitRequester::ExcludeSlot(SlotIndex slot) {
+void UnitRequester::ExcludeSlots(SlotMask slots) {
   const UnitPlanner& planner = session_.state.planner();
   std::map<UnitIndex, std::vector<UnitPlan>> previous_plans;
   for (const auto& [unit, transfer] : session_.assembler.transfers()) previous_plans[unit] = planner.ListPlans(unit);
@@ -89,20 +141,38 @@ void UnitRequester::ExcludeSlot(SlotIndex slot) {
   }
 
   session_.predictor.RecordPartialSlices();
-  session_.state.ExcludeSlot(slot);
-  for (auto& [unit, plans] : previous_plans) {
+  session_.state.SetExcludedSlots(slots, session_.loop.Now());
+  for (const auto& [unit, plans] : previous_plans) {
     if (session_.assembler.HasArrived(unit)) continue;
-    // A hedged request does not end because a third slot is excluded, which may only be slow.
-    if (plans.size() > 1 && plans.front().sender != slot && plans.back().sender != slot) continue;
-    const UnitPlan suffix = PlanDefaultSuffix(unit);
-    const auto kept = std::ranges::find(plans, suffix.is_reconstructed, &UnitPlan::is_reconstructed);
+    const std::vector<UnitPlan> revised_plans = RevisePlans(unit, plans, slots);
     for (const UnitPlan& plan : plans) {
-      if (plan.is_reconstructed != suffix.is_reconstructed) AbortSlowTransfer(unit, plan.sender);
+      if (std::ranges::count(revised_plans, plan.sender, &UnitPlan::sender) == 0) AbortSlowTransfer(unit, plan.sender);
     }
-    session_.state.SetRequests(unit, {kept == plans.end() ? suffix : *kept});
+    session_.state.SetRequests(unit, revised_plans);
   }
   session_.reporter.QueueForAll();
   on_redirect_();
+}
+
+std::vector<UnitPlan> UnitRequester::RevisePlans(UnitIndex unit, const std::vector<UnitPlan>& plans,
+                                                 SlotMask excluded_slots) const {
+  const auto has_excluded_sender = [&](const UnitPlan& plan) { return HasSlot(excluded_slots, plan.sender); };
+  const SlotMask storing_slot = GetSlotBit(session_.state.planner().GetStoringSlot(unit));
+  const bool can_reconstruct = session_.state.scheme().CanTolerate(excluded_slots | storing_slot);
+  // A hedged request does not end because a third slot is excluded, which may only be slow.
+  if (!can_reconstruct && plans.size() > 1 && std::ranges::none_of(plans, has_excluded_sender)) return plans;
+  std::vector<UnitPlan> revised_plans;
+  for (UnitPlan plan : plans) {
+    if (plan.is_reconstructed ? !can_reconstruct : has_excluded_sender(plan)) continue;
+    // A chain is complete before its result is sent.
+    const bool needs_excluded_slot = (excluded_slots & ~storing_slot & ~plan.avoided_slots) != 0 &&
+                                     !session_.assembler.HasTransfer(unit, plan.sender);
+    if (plan.is_reconstructed && (has_excluded_sender(plan) || needs_excluded_slot))
+      plan = PlanSuffix(unit, /*is_reconstructed=*/true);
+    if (std::ranges::count(revised_plans, plan.sender, &UnitPlan::sender) == 0) revised_plans.push_back(plan);
+  }
+  if (revised_plans.empty()) revised_plans.push_back(PlanDefaultSuffix(unit));
+  return revised_plans;
 }
 
 void UnitRequester::QueueRetry(UnitIndex unit, bool prefers_reconstruction) {

@@ -50,7 +50,7 @@ Result<> ExportWriter::WriteUnit(size_t track, const Buffer& unit) {
   if (!header_.empty()) {
     if (auto written = sink_(AsBytes(std::exchange(header_, {}))); !written) return written;
   }
-  const Result<BufferList> boxes = interleaver_.ConvertUnit(track, unit);
+  const auto boxes = interleaver_.ConvertUnit(track, unit);
   if (!boxes) return ForwardError(boxes);
   for (const Buffer& box : *boxes) {
     if (auto written = sink_(box.span()); !written) return written;

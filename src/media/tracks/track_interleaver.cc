@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "media/mp4/box.h"
+
 namespace stripecast {
 namespace {
 
@@ -62,8 +64,8 @@ std::vector<TrackUnit> OrderTrackUnits(std::span<const Timeline> timelines) {
   return units;
 }
 
-Result<BufferList> TrackInterleaver::ConvertUnit(size_t track, const Buffer& unit_data) {
-  BufferList parts;
+Result<std::vector<Buffer>> TrackInterleaver::ConvertUnit(size_t track, const Buffer& unit_data) {
+  std::vector<Buffer> parts;
   size_t offset = 0;
   for (const Box& box : ParseBoxes(unit_data.span())) {
     if (box.type == "mdat") {

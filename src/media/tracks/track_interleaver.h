@@ -1,7 +1,11 @@
 #pragma once
 
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
 #include "erasure/timeline.h"
-#include "media/track_packaging.h"
 
 // Joins stored tracks into one fragmented MP4 file. A title's `sha256` covers such a file, so the output for given
 // tracks must never change. See docs/formats/tracks.md.
@@ -26,7 +30,7 @@ class TrackInterleaver {
  public:
   // `unit_data` is a stored unit of the merged track with the index `track`. The result shares the memory of its
   // samples.
-  Result<BufferList> ConvertUnit(size_t track, const Buffer& unit_data);
+  Result<std::vector<Buffer>> ConvertUnit(size_t track, const Buffer& unit_data);
 
  private:
   uint32_t fragment_count_ = 0;

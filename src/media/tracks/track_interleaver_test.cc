@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "media/mp4/box.h"
+
 namespace stripecast {
 namespace {
 

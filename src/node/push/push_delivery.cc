@@ -12,35 +12,66 @@ constexpr double kMinDownlinkRatio = 1.25;
 }  // namespace
 
 PushDelivery::PushDelivery(const PushedStream& stream, const Push& push, Callback<> on_finished)
-    : UnitDelivery(stream, push.unit, push.plan, push.priority, stream.replica->manifest.unit_lengths[push.unit]),
+    : UnitDelivery(stream, push.unit, push.plan, push.priority, stream.schedule.GetPushedLength(push.unit)),
       stream_(stream),
       push_(push),
+      audio_units_(stream.schedule.GetAudioUnits(push.unit)),
+      length_(stream.schedule.GetPushedLength(push.unit)),
       on_finished_(std::move(on_finished)) {}
 
 uint32_t PushDelivery::GetMirrorLevel() const { return stream_.schedule.planner().GetMirrorLevel(push_.unit); }
 
-void PushDelivery::OnDataReady(UnitIndex prefix_begin) {
-  if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(prefix_begin);
-  if (IsAdaptive(stream_.ticket)) return;
-  const Manifest& manifest = stream_.replica->manifest;
-  const double unit_rate = manifest.unit_lengths[push_.unit] / ToSeconds(manifest.timeline.GetDuration(push_.unit));
-  stream_.path_pacer.UpdateLimit(GetComparableDownlinkRate(),
-                                 std::max(unit_rate, kMinDownlinkRatio * stream_.replica->bytes_per_second));
+void PushDelivery::CompleteSources(std::vector<UnitFetcher::Source>& sources) const {
+  const UnitPlanner& planner = stream_.schedule.planner();
+  if (!push_.plan.is_reconstructed) sources.front().avoided_slots = planner.GetExcludedSlots(push_.unit);
+  SlotMask avoided_slots = sources.front().avoided_slots;
+  if (push_.plan.is_reconstructed) avoided_slots |= GetSlotBit(planner.GetStoringSlot(push_.unit));
+  // A track with the boundaries of the video has each unit on the same slot, since both have one seed.
+  for (UnitIndex unit = audio_units_.begin; unit < audio_units_.end; ++unit) {
+    const SlotIndex slot = stream_.audio->map.GetSlot(PieceId::ForUnit(unit));
+    const bool is_reconstructed = slot != stream_.audio->key.slot &&
+                                  HasSlot(avoided_slots | stream_.context.membership.GetSuspectedSlots(), slot);
+    sources.push_back({.replica = stream_.audio,
+                       .unit = unit,
+                       .is_reconstructed = is_reconstructed,
+                       .mirror_level = is_reconstructed ? stream_.context.store.GetMirrorLevel(stream_.audio->id) : 0,
+                       .avoided_slots = avoided_slots & ~GetSlotBit(slot)});
+  }
 }
 
-void PushDelivery::DescribeFirstSlice(UnitIndex prefix_begin) {
+void PushDelivery::OnDataReady(const PrefixWeights& weights) {
+  // After a stall of the flow, another plan may have produced the data. Its other weights need a new transfer.
+  if (std::exchange(weights_, weights) != weights || slice_message_.slice().is_first()) DescribeFirstSlice(weights);
+  if (IsAdaptive(stream_.ticket)) return;
+  const Manifest& manifest = stream_.replica->manifest;
+  const double unit_rate = length_ / ToSeconds(manifest.timeline.GetDuration(push_.unit));
+  stream_.path_pacer.UpdateLimit(GetComparableDownlinkRate(),
+                                 std::max(unit_rate, kMinDownlinkRatio * stream_.GetBytesPerSecond()));
+}
+
+void PushDelivery::DescribeFirstSlice(const PrefixWeights& weights) {
+  slice_message_.clear_slice();
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
   slice.set_generation(stream_.schedule.schedule().generation());
   slice.set_unit(push_.unit);
   slice.set_offset(offset());
   slice.set_is_first(true);
-  slice.set_unit_length(stream_.replica->manifest.unit_lengths[push_.unit]);
+  slice.set_unit_length(length_);
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
-  slice.set_prefix_begin(prefix_begin);
+  for (UnitIndex unit = audio_units_.begin; unit < audio_units_.end; ++unit) {
+    proto::AudioPart& part = *slice.add_audio_parts();
+    part.set_unit(unit);
+    part.set_length(stream_.audio->manifest.unit_lengths[unit]);
+    part.set_checksum(stream_.audio->manifest.unit_checksums[unit]);
+  }
+  slice.set_prefix_length(weights.prefix_length);
+  slice.set_q_prefix_length(weights.q_prefix_length);
+  slice.set_prefix_coefficient(weights.prefix_coefficient);
+  slice.set_q_prefix_coefficient(weights.q_prefix_coefficient);
   const Manifest& manifest = stream_.replica->manifest;
   const UnitIndex last_unit = manifest.timeline.FindUnit(manifest.timeline.GetEndTime(push_.unit) + kViewerBuffer);
   for (UnitIndex unit = push_.unit + 1; unit <= last_unit; ++unit) {
-    slice.add_following_unit_lengths(manifest.unit_lengths[unit]);
+    slice.add_following_unit_lengths(stream_.schedule.GetPushedLength(unit));
   }
 }
 

@@ -11,6 +11,11 @@ class PushDelivery final : public UnitDelivery {
  public:
   // The referents outlive the delivery.
   struct PushedStream : Stream {
+    [[nodiscard]] double GetBytesPerSecond() const {
+      return replica->bytes_per_second + (audio ? audio->bytes_per_second : 0);
+    }
+
+    ReplicaHandle audio;  // See PushSchedule.
     const PushSchedule& schedule;
     Channel& channel;
     PathPacer& path_pacer;
@@ -24,18 +29,22 @@ class PushDelivery final : public UnitDelivery {
 
  private:
   [[nodiscard]] uint32_t GetMirrorLevel() const override;
-  void OnDataReady(UnitIndex prefix_begin) override;
+  void CompleteSources(std::vector<UnitFetcher::Source>& sources) const override;
+  void OnDataReady(const PrefixWeights& weights) override;
   void SendSlice(Buffer data) override;
   void SendFailure(const Error& error, bool is_lost) override;
   void OnFinished() override { on_finished_(); }
 
-  void DescribeFirstSlice(UnitIndex prefix_begin);
+  void DescribeFirstSlice(const PrefixWeights& weights);
   // Returns the viewer's measured rate, or 0 if its last unit was so much shorter that round trips dominated its time.
   [[nodiscard]] double GetComparableDownlinkRate() const;
 
   const PushedStream& stream_;
   Push push_;
+  UnitRange audio_units_;
+  uint32_t length_;  // With the audio.
   Callback<> on_finished_;
+  std::optional<PrefixWeights> weights_;  // Of the current transfer.
   proto::NodeMessage slice_message_;
 };
 

@@ -20,13 +20,14 @@ constexpr Duration kMinTransferTime = 1s;
 
 }  // namespace
 
-PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot)
+PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot,
+                           const ReplicaLayout* audio)
     : replica_(replica),
+      audio_(audio),
       timeline_(replica.manifest.timeline),
       own_slot_(own_slot),
       admission_time_(ticket.admission_unix_us()),
-      planner_(ticket, replica.map, timeline_, schedule_,
-               [&replica](UnitIndex unit) { return replica.manifest.unit_lengths[unit]; }) {}
+      planner_(ticket, replica.map, timeline_, schedule_, [this](UnitIndex unit) { return GetPushedLength(unit); }) {}
 
 Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
   Duration playhead(schedule.playhead_us());
@@ -35,6 +36,10 @@ Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
     return MakeError(
         ErrorCode::kInvalidArgument, "invalid schedule: generation {} after {}, playhead {} s in a title of {} s",
         schedule.generation(), schedule_.generation(), ToSeconds(playhead), ToSeconds(timeline_.duration()));
+  }
+  if (std::cmp_greater(schedule.exclusions_size(), replica_.map.scheme.parity_count())) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid schedule: {} exclusions in a group with parity_count {}",
+                     schedule.exclusions_size(), replica_.map.scheme.parity_count());
   }
   // A report that was delayed in the network must not delay the pushes, so it can correct only for clock drift.
   if (schedule.clock_epoch() == schedule_.clock_epoch() && schedule_.state() == proto::Schedule::PLAYING) {
@@ -70,6 +75,24 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
   return std::nullopt;
 }
 
+UnitRange PushSchedule::GetAudioUnits(UnitIndex unit) const {
+  if (audio_ == nullptr) return {};
+  const Timeline& audio = audio_->manifest.timeline;
+  const auto count_earlier_units = [&](UnitIndex video_unit) {
+    if (video_unit == timeline_.unit_count()) return audio.unit_count();
+    const UnitIndex playing_unit = audio.FindUnit(timeline_.GetStartTime(video_unit));
+    return audio.GetStartTime(playing_unit) < timeline_.GetStartTime(video_unit) ? playing_unit + 1 : playing_unit;
+  };
+  return {unit == schedule_.first_unit() ? audio.FindUnit(timeline_.GetStartTime(unit)) : count_earlier_units(unit),
+          count_earlier_units(unit + 1)};
+}
+
+uint32_t PushSchedule::GetPushedLength(UnitIndex unit) const {
+  uint32_t length = replica_.manifest.unit_lengths[unit];
+  for (auto [part, end] = GetAudioUnits(unit); part < end; ++part) length += audio_->manifest.unit_lengths[part];
+  return length;
+}
+
 bool PushSchedule::IsExpected(const Push& push) const {
   return !IsReceived(push.unit) && planner_.FindPlan(push.unit, own_slot_) == push.plan;
 }
@@ -92,7 +115,7 @@ Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
 Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {
   const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
   if (bytes_per_second == 0) return Duration::zero();
-  return std::min(FromSeconds(replica_.manifest.unit_lengths[unit] / bytes_per_second),
+  return std::min(FromSeconds(GetPushedLength(unit) / bytes_per_second),
                   std::max(kMaxTransferMargin, planner_.GetEarlyStart(unit) + kMinTransferTime));
 }
 

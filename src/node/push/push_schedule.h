@@ -22,8 +22,9 @@ struct Push {
 // Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.
 class PushSchedule {
  public:
-  // `ticket` and `replica` must outlive the schedule.
-  PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot);
+  // `audio` is null unless the ticket has an audio_replica_id. The referents must outlive the schedule.
+  PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot,
+               const ReplicaLayout* audio = nullptr);
   PushSchedule(const PushSchedule&) = delete;
   PushSchedule& operator=(const PushSchedule&) = delete;
 
@@ -32,10 +33,15 @@ class PushSchedule {
 
   // Returns the first push of a unit from `first_unit` on, or nullopt if this schedule releases none.
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
-  // Returns the time until `unit` is released if the viewer plays on from `now`.
-  [[nodiscard]] Duration EstimateReleaseDelay(UnitIndex unit, TimePoint now) const {
-    return timeline_.GetReleaseTime(unit) - GetPlayhead(now);
+  // Returns the time until `unit` of the track with `timeline` is released if the viewer plays on from `now`.
+  [[nodiscard]] Duration EstimateReleaseDelay(const Timeline& timeline, UnitIndex unit, TimePoint now) const {
+    return timeline.GetReleaseTime(unit) - GetPlayhead(now);
   }
+  // Returns the units of the audio track that are sent behind `unit`: those that start during it. The first unit of a
+  // generation also gets the one that is playing at its start.
+  [[nodiscard]] UnitRange GetAudioUnits(UnitIndex unit) const;
+  // Returns the length of `unit` with those.
+  [[nodiscard]] uint32_t GetPushedLength(UnitIndex unit) const;
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
 
@@ -50,6 +56,7 @@ class PushSchedule {
   [[nodiscard]] bool IsReceived(UnitIndex unit) const;
 
   const ReplicaLayout& replica_;
+  const ReplicaLayout* audio_;
   const Timeline& timeline_;
   SlotIndex own_slot_;
   AdmissionTime admission_time_;

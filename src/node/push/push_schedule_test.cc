@@ -60,8 +60,8 @@ TEST_F(PushScheduleTest, APauseDoesNotPostponeAReleasedUnit) {
 
 TEST_F(PushScheduleTest, AnExclusionFencesThePush) {
   const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
-  message_.set_excluded_slot(push.plan.sender);
-  message_.set_exclusion_end_unit(kMaxUnitCount);
+  message_.add_exclusions()->set_slot(push.plan.sender);
+  message_.mutable_exclusions(0)->set_end_unit(kMaxUnitCount);
   ASSERT_TRUE(schedule_.Update(message_, kStart));
   EXPECT_FALSE(schedule_.FindPush(0, kStart));
   EXPECT_FALSE(schedule_.IsExpected(push));

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/ids.h"
-#include "erasure/stripe_map.h"
 #include "io/runtime.h"
+#include "protocol/unit_plan.h"
 
 namespace stripecast {
 
@@ -22,7 +22,7 @@ class ReconstructionCache {
   struct Key {
     ReplicaId replica{};
     UnitIndex unit = 0;
-    UnitIndex prefix_begin = 0;  // See UnitPlan.
+    PrefixWeights weights;
     auto operator<=>(const Key&) const = default;
   };
 

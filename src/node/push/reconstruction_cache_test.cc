@@ -24,7 +24,7 @@ TEST_F(ReconstructionCacheTest, KeepsOnlyUnitsThatAStreamNeedsSoon) {
   EXPECT_FALSE(HasUnit(0));
   EXPECT_FALSE(HasUnit(31));
   EXPECT_TRUE(HasUnit(10));
-  EXPECT_TRUE(cache_.FindUnit({ReplicaId{1}, 10, 7}).empty());
+  EXPECT_TRUE(cache_.FindUnit({ReplicaId{1}, 10, {.prefix_length = 3, .prefix_coefficient = 1}}).empty());
   world_.RunFor(20s);
   EXPECT_FALSE(HasUnit(10));
 }

@@ -15,18 +15,23 @@ constexpr ptrdiff_t kMaxPrefetchCount = 2;
 }  // namespace
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-                           SlotIndex own_slot, Channel& channel, SessionBudget& budget)
+                           const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel, SessionBudget& budget)
     : loop_(context.node.runtime.loop),
       budget_(budget),
-      schedule_(ticket, *replica, own_slot),
-      cache_reader_(context.reconstructions, replica->id,
-                    [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
+      schedule_(ticket, *replica, own_slot, audio.get()),
       crowd_member_(context.start_pacer, ticket, *replica, own_slot, std::bind_front(&StreamPusher::SendMessage, this)),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       path_pacer_(channel),
-      stream_{{context, ticket, replica, flow_}, schedule_, channel, path_pacer_},
+      stream_{{context, ticket, replica, flow_}, audio, schedule_, channel, path_pacer_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {
-  flow_.SetCongestedRate(replica->bytes_per_second);
+  for (const ReplicaLayout* track : {replica.get(), audio.get()}) {
+    if (track == nullptr) continue;
+    cache_readers_.emplace_back(context.reconstructions, track->id, [this, track](UnitIndex unit) {
+      return schedule_.EstimateReleaseDelay(track->manifest.timeline, unit, loop_.Now());
+    });
+  }
+  stream_.cost_share = stream_.GetBytesPerSecond() / replica->bytes_per_second;
+  flow_.SetCongestedRate(stream_.GetBytesPerSecond());
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });
   if (!IsAdaptive(ticket)) return;
   detector_member_.emplace(context.crowd_detector, *replica, [this] {

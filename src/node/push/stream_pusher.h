@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "io/pause_tolerant_timer.h"
@@ -10,9 +11,9 @@ namespace stripecast {
 // Pushes this node's units of one stream on a timer, as the viewer's latest schedule dictates. Not thread-safe.
 class StreamPusher {
  public:
-  // The referents of the arguments must outlive the pusher.
+  // `audio` is null unless the ticket has an audio_replica_id. The referents of the arguments must outlive the pusher.
   StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-               SlotIndex own_slot, Channel& channel, SessionBudget& budget);
+               const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel, SessionBudget& budget);
 
   Result<> ApplyMessage(const proto::ViewerMessage& message);
   // Measures whether `length` bytes, which the caller sends at once, reach the viewer.
@@ -36,7 +37,7 @@ class StreamPusher {
   TimePoint demotion_end_time_;  // Until then, the units of the current seek get only spare capacity.
   TimePoint stall_time_ = TimePoint::max();
   PushSchedule schedule_;
-  ReconstructionCache::Reader cache_reader_;
+  std::list<ReconstructionCache::Reader> cache_readers_;  // One for each track.
   StartPacer::Member crowd_member_;
   std::optional<CrowdDetector::Member> detector_member_;  // With an adaptive ticket.
   EgressScheduler::Flow flow_;

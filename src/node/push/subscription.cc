@@ -121,20 +121,31 @@ void Subscription::TryActivate() {
   activation_timer_->StartAfter(kLoadingNoticeInterval);
   context_.store.LoadReplica(ReplicaId{ticket_.replica_id()},
                              lifetime_.Bind([this, own_slot = *slot](Result<ReplicaHandle> replica) {
-                               auto activate = [this, own_slot, replica = std::move(replica)](const Result<>& checked) {
-                                 is_loading_ = false;
-                                 if (!checked) return HandleActivationError(checked.error());
-                                 if (!replica) return HandleActivationError(replica.error());
-                                 Activate(*replica, own_slot);
-                               };
-                               context_.positions.CheckArchivedFence(ticket_, lifetime_.Bind(std::move(activate)));
+                               LoadAudio(std::move(replica), own_slot);
                              }));
+}
+
+void Subscription::LoadAudio(Result<ReplicaHandle> replica, SlotIndex own_slot) {
+  const bool needs_audio = replica && ticket_.audio_replica_id() != 0;
+  auto check_fence = [this, own_slot, replica = std::move(replica)](Result<ReplicaHandle> audio) {
+    context_.positions.CheckArchivedFence(
+        ticket_, lifetime_.Bind([this, own_slot, replica, audio = std::move(audio)](const Result<>& checked) {
+          is_loading_ = false;
+          if (!checked) return HandleActivationError(checked.error());
+          if (!replica || !audio) return HandleActivationError((replica ? audio : replica).error());
+          Activate(*replica, *audio, own_slot);
+        }));
+  };
+  if (!needs_audio) return check_fence(ReplicaHandle());
+  context_.store.LoadReplica(ReplicaId{ticket_.audio_replica_id()}, lifetime_.Bind(std::move(check_fence)));
 }
 
 void Subscription::HandleActivationError(const Error& error) {
   if (error.code != ErrorCode::kUnavailable) return Reject(error);
   proto::NodeMessage message;
-  const bool is_lost = context_.store.IsLost(ReplicaId{ticket_.replica_id()}, std::nullopt);
+  const bool is_lost =
+      context_.store.IsLost(ReplicaId{ticket_.replica_id()}, std::nullopt) ||
+      (ticket_.audio_replica_id() != 0 && context_.store.IsLost(ReplicaId{ticket_.audio_replica_id()}, std::nullopt));
   EncodeError({is_lost ? ErrorCode::kDataLoss : error.code, error.message}, *message.mutable_not_ready());
   channel_.Send(message);
   activation_timer_->StartAfter(kActivationRetryInterval);
@@ -155,7 +166,7 @@ void Subscription::SendNotice() {
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }
 
-void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
+void Subscription::Activate(const ReplicaHandle& replica, const ReplicaHandle& audio, SlotIndex own_slot) {
   if (request_.needs_media_description() &&
       !context_.session_budgets.TryAcquireDescription(replica->manifest.media_description.size(),
                                                       context_.data_path.egress().max_bytes_per_second(),
@@ -168,6 +179,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   proto::NodeMessage message;
   proto::Subscribed& subscribed = *message.mutable_subscribed();
   if (request_.needs_timeline()) replica->manifest.timeline.ToProto(*subscribed.mutable_timeline());
+  if (request_.needs_timeline() && audio) subscribed.set_audio_init_segment(audio->manifest.timeline.init_segment());
   if (request_.needs_media_description()) {
     subscribed.set_media_description(replica->manifest.media_description);
   }
@@ -186,7 +198,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
 
-  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_);
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, audio, own_slot, channel_, *budget_);
   ApplyMessage(std::exchange(deferred_message_, {}));
 }
 

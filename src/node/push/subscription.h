@@ -45,7 +45,8 @@ class Subscription final : private Channel::Handler {
   // Attaches the ticket and loads the replica; repeated until this node can serve the stream.
   void TryActivate();
   void HandleActivationError(const Error& error);
-  void Activate(const ReplicaHandle& replica, SlotIndex own_slot);
+  void LoadAudio(Result<ReplicaHandle> replica, SlotIndex own_slot);
+  void Activate(const ReplicaHandle& replica, const ReplicaHandle& audio, SlotIndex own_slot);
   void OnActivationTimerExpired();
   void SendNotice();
   void ApplyMessage(const proto::ViewerMessage& message);

@@ -1,7 +1,5 @@
 #include "node/push/unit_delivery.h"
 
-#include "erasure/reconstruction_plan.h"
-
 namespace stripecast {
 namespace {
 
@@ -76,91 +74,53 @@ Priority UnitDelivery::GetChainPriority() const {
 
 void UnitDelivery::SetPriority(const Priority& priority) {
   priority_ = priority;
-  stream_.context.data_path.disk_scheduler().SetPriority(read_id_, priority);
-  if (chain_request_) stream_.context.data_path.chain_executor().SetPriority(*chain_request_, GetChainPriority());
+  for (UnitFetcher& fetcher : fetchers_) fetcher.SetPriorities({priority, GetChainPriority()});
   if (transfer_) transfer_->SetPriority(priority);
 }
 
 void UnitDelivery::Start() {
   is_running_ = true;
-  input_selector_ = InputSelector();
-  const uint32_t mirror_level = GetMirrorLevel();
-  if (plan_.is_reconstructed) return Reconstruct(mirror_level);
-  read_id_ = stream_.context.data_path.piece_reader().Read(
-      {stream_.replica, PieceId::ForUnit(unit_), priority_}, lifetime_,
-      [this, mirror_level](Result<ChecksummedBuffer> data) {
-        stream_.context.health_monitor.RecordRead(stream_.replica->id, unit_, /*has_failed=*/!data);
-        if (!data) return Reconstruct(mirror_level);
-        StartTransfer(data->buffer, unit_);
-      });
+  std::vector<UnitFetcher::Source> sources{{.replica = stream_.replica,
+                                            .unit = unit_,
+                                            .is_reconstructed = plan_.is_reconstructed,
+                                            .mirror_level = GetMirrorLevel(),
+                                            .avoided_slots = plan_.avoided_slots,
+                                            .prefix_length = unit_ - plan_.prefix_begin,
+                                            .q_prefix_length = plan_.q_prefix_length,
+                                            .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN}};
+  CompleteSources(sources);
+  unfinished_fetcher_count_ = sources.size();
+  for (UnitFetcher::Source& source : sources) {
+    fetchers_.emplace_back(stream_.context, std::move(source), UnitFetcher::Priorities{priority_, GetChainPriority()},
+                           std::bind_front(&UnitDelivery::HandleFetch, this, fetchers_.size()));
+  }
 }
 
 void UnitDelivery::Stop() {
-  if (!std::exchange(is_running_, false)) return;
-  lifetime_.Reset();
-  stream_.context.data_path.disk_scheduler().Cancel(read_id_);
-  if (chain_request_) stream_.context.data_path.chain_executor().CancelRequest(*chain_request_);
-  chain_request_.reset();
+  is_running_ = false;
+  fetchers_.clear();
   transfer_.reset();
-  data_ = {};
+  parts_.clear();
 }
 
-void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  const ReplicaLayout& replica = *stream_.replica;
-  UnitReconstruction reconstruction;
-  const auto plan_chain = [&](SlotMask avoided_slots) {
-    reconstruction =
-        PlanUnitReconstruction(replica.map, {unit_, mirror_level, avoided_slots, unit_ - plan_.prefix_begin});
-    return GetInputSlots(replica.map, reconstruction.terms);
-  };
-  // This node is the last hop in any case.
-  const SlotMask suspected_slots = stream_.context.membership.GetSuspectedSlots() & ~GetSlotBit(replica.key.slot);
-  if (!input_selector_.PlanAttempt(plan_.avoided_slots, suspected_slots, plan_chain)) {
-    SendFailure(input_selector_.error(), stream_.context.store.IsLost(replica.id, PieceId::ForUnit(unit_)));
+void UnitDelivery::HandleFetch(size_t index, const Result<>& result) {
+  if (!result) {
+    SendFailure(result.error(), std::next(fetchers_.begin(), static_cast<ptrdiff_t>(index))->IsLost());
     return Finish();
   }
-
-  const UnitIndex prefix_begin = reconstruction.prefix_coefficient == 0 ? unit_ : plan_.prefix_begin;
-  if (const Buffer kept = stream_.context.reconstructions.FindUnit({replica.id, unit_, prefix_begin}); !kept.empty()) {
-    return stream_.context.node.runtime.loop.Post(
-        lifetime_.Bind([this, kept, prefix_begin] { StartTransfer(kept, prefix_begin); }));
-  }
-  chain_request_ = stream_.context.data_path.chain_executor().ComputeSum(
-      {.replica = stream_.replica,
-       .terms = std::move(reconstruction.terms),
-       .length = replica.manifest.unit_lengths[unit_],
-       .priority = GetChainPriority(),
-       .first_unplayed_unit = unit_ + 1,
-       .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
-      lifetime_.Bind([this, mirror_level, prefix_begin](ChainExecutor::Outcome outcome) {
-        HandleChainOutcome(std::move(outcome), mirror_level, prefix_begin);
-      }));
+  if (--unfinished_fetcher_count_ == 0) StartTransfer();
 }
 
-void UnitDelivery::HandleChainOutcome(ChainExecutor::Outcome outcome, uint32_t mirror_level, UnitIndex prefix_begin) {
-  chain_request_.reset();
-  const ReplicaLayout& replica = *stream_.replica;
-  // A viewer that adds a prefix verifies the unit itself.
-  if (outcome.data && prefix_begin == unit_ && outcome.data->checksum != replica.manifest.unit_checksums[unit_]) {
-    outcome.data = MakeError(ErrorCode::kUnavailable, "unit {} was reconstructed with a wrong checksum", unit_);
-  }
-  if (outcome.data) {
-    stream_.context.reconstructions.OfferUnit({replica.id, unit_, prefix_begin}, outcome.data->buffer);
-    return StartTransfer(outcome.data->buffer, prefix_begin);
-  }
-  // Mirror layers only save traffic: the stripe itself may still be whole.
-  if (outcome.data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
-  input_selector_.RecordFailure(outcome.data.error(), outcome.faulty_slots);
-  Reconstruct(mirror_level);
-}
-
-void UnitDelivery::StartTransfer(const Buffer& data, UnitIndex prefix_begin) {
-  std::optional<Payload> payload = ConvertData({data, offset_, end_offset_});
+void UnitDelivery::StartTransfer() {
+  for (const UnitFetcher& fetcher : fetchers_) parts_.push_back(fetcher.data());
+  const PrefixWeights weights = fetchers_.front().weights();
+  fetchers_.clear();
+  std::optional<Payload> payload = ConvertData({parts_.front(), offset_, end_offset_});
   if (!payload) return Finish();
-  data_ = std::move(payload->data);
+  parts_.front() = std::move(payload->data);
   offset_ = std::max(offset_, payload->begin);  // Earlier bytes may have been sent before a stall of the flow.
   end_offset_ = payload->end;
-  OnDataReady(prefix_begin);
+  OnDataReady(weights);
   transfer_.emplace(stream_.context.data_path.egress(),
                     EgressScheduler::TransferOptions{
                         .priority = priority_,
@@ -178,8 +138,14 @@ void UnitDelivery::QueueReleasedBytes() {
 }
 
 void UnitDelivery::HandleTurn(size_t length) {
-  SendSlice(data_.Slice(offset_, length));
-  offset_ += length;
+  const size_t turn_end = offset_ + length;
+  for (size_t part_begin = 0; const Buffer& part : parts_) {
+    if (const size_t end = std::min(turn_end, part_begin + part.size()); end > offset_) {
+      SendSlice(part.Slice(offset_ - part_begin, end - offset_));
+      offset_ = end;
+    }
+    part_begin += part.size();
+  }
   if (offset_ < end_offset_) return;
   if (priority_.work_class == WorkClass::kScheduled) {
     const TimePoint now = stream_.context.node.runtime.loop.Now();

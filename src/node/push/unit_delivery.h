@@ -1,10 +1,9 @@
 #pragma once
 
+#include <list>
 #include <optional>
 
-#include "node/push/delivery_context.h"
-#include "node/reconstruction/input_selector.h"
-#include "protocol/unit_plan.h"
+#include "node/push/unit_fetcher.h"
 
 namespace stripecast {
 
@@ -14,9 +13,8 @@ constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
 // How often the owner of a delivery that is not reserved calls Update.
 constexpr Duration kExcessCheckInterval = 250ms;
 
-// Delivers one unit to a viewer: charges the stream's reservation, reads or reconstructs and verifies the unit, and
-// paces it through the egress scheduler. A local unit that is corrupt is reconstructed instead. A subclass frames the
-// bytes for its protocol. Destruction cancels the delivery. Not thread-safe.
+// Delivers one unit to a viewer: charges the stream's reservation, fetches the unit, and paces it through the egress
+// scheduler. A subclass frames the bytes for its protocol. Destruction cancels the delivery. Not thread-safe.
 class UnitDelivery {
  public:
   // The stream that a delivery belongs to. The referents outlive the delivery.
@@ -60,8 +58,10 @@ class UnitDelivery {
   [[nodiscard]] virtual uint32_t GetMirrorLevel() const = 0;
   // Returns what to send in place of the verified `payload`, the same on each call; nullopt finishes the delivery.
   virtual std::optional<Payload> ConvertData(Payload payload) { return payload; }
-  // The verified XOR of the units from `prefix_begin` to this one is in memory. It recurs after a stall of the flow.
-  virtual void OnDataReady(UnitIndex /*prefix_begin*/) {}
+  // `sources` has that of the unit. Any that are added follow it in the delivered bytes.
+  virtual void CompleteSources(std::vector<UnitFetcher::Source>& /*sources*/) const {}
+  // All bytes are in memory, those of the unit with the viewer's prefixes. It recurs after a stall of the flow.
+  virtual void OnDataReady(const PrefixWeights& /*weights*/) {}
   virtual void SendSlice(Buffer slice) = 0;
   // `is_lost` is the result of ReplicaStore::IsLost.
   virtual void SendFailure(const Error& error, bool is_lost) = 0;
@@ -73,9 +73,8 @@ class UnitDelivery {
   void SetPriority(const Priority& priority);
   void Start();
   void Stop();
-  void Reconstruct(uint32_t mirror_level);
-  void HandleChainOutcome(ChainExecutor::Outcome outcome, uint32_t mirror_level, UnitIndex prefix_begin);
-  void StartTransfer(const Buffer& data, UnitIndex prefix_begin);
+  void HandleFetch(size_t index, const Result<>& result);
+  void StartTransfer();
   void QueueReleasedBytes();
   void HandleTurn(size_t length);
   void Finish();
@@ -95,12 +94,10 @@ class UnitDelivery {
   bool is_reserved_ = false;
   bool is_running_ = false;
   bool is_finished_ = false;
-  DiskScheduler::OperationId read_id_ = 0;
-  std::optional<ChainExecutor::RequestId> chain_request_;  // While the reconstruction is in progress.
-  InputSelector input_selector_;
-  Buffer data_;
+  std::list<UnitFetcher> fetchers_;
+  size_t unfinished_fetcher_count_ = 0;
+  std::vector<Buffer> parts_;  // The offsets refer to their concatenation.
   std::optional<EgressScheduler::Transfer> transfer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace stripecast

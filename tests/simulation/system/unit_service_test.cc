@@ -207,7 +207,7 @@ INSTANTIATE_TEST_SUITE_P(Loads, GreedyStreamTest,
                                          std::tuple(4, 4, "deadline_ms=0"), std::tuple(4, 4, "")));
 
 TEST_F(UnitServiceTest, OnlyATicketForDirectDeliveryIsServed) {
-  for (const Adaptivity adaptivity : {Adaptivity(), Adaptivity{.is_adaptive = true}}) {
+  for (const Adaptivity& adaptivity : {Adaptivity(), Adaptivity{.is_adaptive = true}}) {
     const StreamGrant grant =
         AwaitGrant([&](auto done) { api_.AdmitStream({.title = "film", .adaptivity = adaptivity}, done); });
     EXPECT_EQ(FetchStatus(grant, 0), 403);
