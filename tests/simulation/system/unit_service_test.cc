@@ -7,6 +7,8 @@
 #include "client/api/stream_api.h"
 #include "erasure/stripe_map.h"
 #include "ingest/title_client.h"
+#include "protocol/membership.pb.h"
+#include "rpc/rpc.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 
@@ -27,6 +29,10 @@ class UnitServiceTest : public testing::Test {
     world_.RunFor(5s);
     SyntheticTitle title{"film"};
     title.units.assign(kUnitCount, {Buffer::AllocateZeroed(kUnitLength), 2s});
+    IngestTitle(title);
+  }
+
+  void IngestTitle(SyntheticTitle& title) {
     const auto client = TitleClient::Create(process_.runtime(), *headends_, cluster_.token());
     ASSERT_TRUE(world_.Await<IngestResult>(
         [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
@@ -36,6 +42,7 @@ class UnitServiceTest : public testing::Test {
     std::optional<AdmissionResult> result;
     start([&](AdmissionResult admission) { result = std::move(admission); });
     world_.RunUntil([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value()) << result.value().error().message;
     return result.value().value();
   }
   StreamGrant AdmitStream() {
@@ -237,6 +244,33 @@ TEST_F(UnitServiceTest, ACrowdThatSeeksToOnePositionIsSpread) {
   // The node needs 4.8 s to send one unit to each stream, and may queue 1.75 s of that.
   EXPECT_GT(delays_ms.back(), 3000);
   EXPECT_LT(delays_ms.back(), 15'000);
+}
+
+TEST_F(UnitServiceTest, ANodeForecastsThePeakAheadOfARequestingStream) {
+  SyntheticTitle title{"peak"};
+  title.units.assign(100, {Buffer::AllocateZeroed(kUnitLength / 5), 2s});
+  title.units.insert(title.units.end(), 20, {Buffer::AllocateZeroed(2 * kUnitLength), 2s});
+  IngestTitle(title);
+  world_.RunFor(1s);
+  const StreamGrant grant =
+      AwaitGrant([&](auto done) { api_.AdmitStream({.title = "peak", .adaptivity = kDirect}, done); });
+  const auto rpc_client =
+      RpcClient::Create(process_.runtime(), [&] { return IssueToken(cluster_.keys(), Role::kServer); });
+  const auto poll_holder_after = [&](Duration delay) {
+    world_.RunFor(delay);
+    const proto::SlotAssignment& slot = cluster_.GetGroupConfig(0).slots(static_cast<int>(GetHolder(grant, 0)));
+    proto::PollNode poll;
+    poll.set_node_id(slot.node_id());
+    const auto report = world_.Await<proto::NodeReport>(
+        [&](auto done) { rpc_client->Call<proto::NodeReport>(slot.internal_address(), poll, 1s, done); });
+    return report.value().status().delivery();
+  };
+  ASSERT_EQ(FetchStatus(grant, 0), 200);
+  const proto::DeliveryStatus status = poll_holder_after(1s);
+  EXPECT_EQ(status.requesting_stream_count(), 1);
+  EXPECT_NEAR(status.excess_mbit(), 1.5, 0.01);  // The peak has 2 Mbit/s, and the title's mean is 0.5.
+  EXPECT_GT(poll_holder_after(30s).excess_mbit(), 1.4);
+  EXPECT_EQ(poll_holder_after(20s).excess_mbit(), 0);
 }
 
 TEST_F(UnitServiceTest, AReconstructionIsKeptForAStreamThatFollows) {
