@@ -11,24 +11,27 @@ endif()
 # stripecast_add_web_page(NAME FUNCTION_NAME [extra file relative to web/...])
 #
 # Compiles web/NAME/*.ts and embeds the results, the .html, .css and .svg files of web/NAME and the extra files in the
-# library stripecast_web_NAME. Its header "web/NAME.h" declares `std::span<const WebAsset> FUNCTION_NAME()`.
+# library stripecast_web_NAME. Its header "web/NAME.h" declares `std::span<const WebAsset> FUNCTION_NAME()`. A page may
+# import web/loader, which is a page of its own.
 function(stripecast_add_web_page name function_name)
   set(output_directory ${PROJECT_BINARY_DIR}/generated/web)
   file(GLOB sources CONFIGURE_DEPENDS ${web_directory}/${name}/*.ts)
+  file(GLOB loader_sources CONFIGURE_DEPENDS ${web_directory}/loader/*.ts)
   file(GLOB assets CONFIGURE_DEPENDS ${web_directory}/${name}/*)
   list(FILTER assets INCLUDE REGEX "\\.(html|css|svg)$")
-  list(TRANSFORM sources REPLACE "^.*/(.*)\\.ts$" "${output_directory}/${name}/\\1.js" OUTPUT_VARIABLE scripts)
+  list(TRANSFORM sources REPLACE "^.*/(.*)\\.ts$" "${output_directory}/${name}/${name}/\\1.js"
+       OUTPUT_VARIABLE scripts)
   list(FILTER scripts EXCLUDE REGEX "\\.d\\.js$")
   list(TRANSFORM ARGN PREPEND ${web_directory}/ OUTPUT_VARIABLE extra_files)
   list(APPEND assets ${scripts} ${extra_files})
 
   file(CONFIGURE OUTPUT ${output_directory}/${name}.tsconfig.json
-       CONTENT [[{"extends": "${web_directory}/tsconfig.json", "include": ["${web_directory}/${name}"]}]])
+       CONTENT [[{"extends": "${web_directory}/tsconfig.json", "include": ["${web_directory}/${name}/*.ts"]}]])
   add_custom_command(
     OUTPUT ${scripts}
     COMMAND ${web_directory}/node_modules/.bin/tsc --project ${output_directory}/${name}.tsconfig.json
-            --outDir ${output_directory}/${name}
-    DEPENDS ${sources} ${web_directory}/tsconfig.json)
+            --rootDir ${web_directory} --outDir ${output_directory}/${name}
+    DEPENDS ${sources} ${loader_sources} ${web_directory}/tsconfig.json)
 
   foreach(asset ${assets})
     cmake_path(GET asset FILENAME file_name)

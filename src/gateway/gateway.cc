@@ -6,6 +6,7 @@
 #include "gateway/routes.h"
 #include "gateway/status_reporter.h"
 #include "protocol/address.h"
+#include "web/loader.h"
 #include "web/player.h"
 
 namespace stripecast {
@@ -42,7 +43,8 @@ class GatewayImpl : public Gateway {
       (*server)->SetAuthenticator(std::bind_front(AuthenticatePlayer, std::cref(shard)));
       AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
-      AddWebAssetRoutes(**server, "/player/", GetPlayerAssets());
+      AddWebAssetRoutes(**server, "/player/", GetPlayerAssets(), /*connect_sources=*/"*");
+      AddWebAssetRoutes(**server, "/loader/", GetLoaderAssets());
       AddHealthRoute(**server, shard.runtime, [] { return true; });
       servers_.push_back(std::move(*server));
     }

@@ -54,7 +54,7 @@ def test_double_click_plays_the_card_of_its_first_click(
     card = wait_until(lambda: browser.find_elements(By.XPATH, "//button[strong='Episode 30']"), "the cards load")[0]
     browser.execute_script(
         "scrollTo(0, document.body.scrollHeight); window.startCount = 0; const send = fetch;"
-        "window.fetch = (url, options) => { startCount += url.href.endsWith('/playbacks'); return send(url, options) }"
+        "window.fetch = (url, options) => { startCount += `${url}`.endsWith('/playbacks'); return send(url, options) }"
     )
     x, y = browser.execute_script("const box = arguments[0].getBoundingClientRect(); return [box.x, box.y]", card)
 

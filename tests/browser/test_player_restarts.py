@@ -23,11 +23,11 @@ def restart_engine_without_media(page: PlayerPage, engine: str, held_suffix: str
         """
         window.heldRequests = [];
         const [engine, suffix] = arguments;
-        const {open, send} = XMLHttpRequest.prototype;
-        XMLHttpRequest.prototype.open = function(...values) { this.url = values[1]; open.apply(this, values); };
-        XMLHttpRequest.prototype.send = function() {
-          if (window.heldRequests && this.url.endsWith(suffix)) heldRequests.push(() => send.call(this));
-          else send.call(this);
+        const send = fetch;
+        window.fetch = async (url, options) => {
+          const isHeld = String(url).endsWith(suffix) || (suffix === ".m4s" && String(url).includes("/units/"));
+          if (window.heldRequests && isHeld) await new Promise((resolve) => heldRequests.push(resolve));
+          return send(url, options);
         };
         document.getElementById("format").value = engine;
         document.getElementById("format").dispatchEvent(new Event("change"));
@@ -39,7 +39,7 @@ def restart_engine_without_media(page: PlayerPage, engine: str, held_suffix: str
 
 
 def release_media(page: PlayerPage) -> None:
-    page.browser.execute_script("for (const send of heldRequests) try { send() } catch {}; heldRequests = null")
+    page.browser.execute_script("for (const release of heldRequests) release(); heldRequests = null")
     page.wait_for("video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking")
 
 

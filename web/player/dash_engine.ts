@@ -1,4 +1,5 @@
 import type * as DashModule from "dashjs";
+import { attachDashLoader } from "../loader/index.js";
 import { extendBufferAtGaps } from "./buffer_target.js";
 import { extendCompleteVideo, extendLastVideoSegments, type TimedManifest } from "./dash_audio_tail.js";
 import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
@@ -89,17 +90,16 @@ function describeBufferTarget(seconds: number): Record<string, number> {
   return { bufferTimeDefault: seconds, bufferTimeAtTopQuality: seconds, bufferTimeAtTopQualityLongForm: seconds };
 }
 
-/** dash.js counts the next segment when it compares this with the target. The audio's target follows the video's buffer. */
+/** The audio's target follows the video's buffer. */
 function measureVideoBuffer(player: DashModule.MediaPlayerClass): number {
   const seconds = player.getDashMetrics().getCurrentBufferLevel("video");
-  return seconds > MIN_VIDEO_LEAD_SECONDS
-    ? seconds + (player.getCurrentRepresentationForType("video")?.segmentDuration ?? 0)
-    : 0;
+  return seconds > MIN_VIDEO_LEAD_SECONDS ? seconds : 0;
 }
 
 export const attachDash: Engine = (options) => {
-  const { video, playbackUrl, startSeconds, backBufferSeconds, choices, signal, onError } = options;
+  const { video, playback, startSeconds, backBufferSeconds, choices, signal, onError } = options;
   const player = dashjs.MediaPlayer().create();
+  attachDashLoader(playback, player);
   player.updateSettings({
     streaming: {
       buffer: {
@@ -108,6 +108,7 @@ export const attachDash: Engine = (options) => {
         useAppendWindow: false,
         ...describeBufferTarget(BUFFER_TARGET_SECONDS),
       },
+      scheduling: { defaultTimeout: 100 },
       lastMediaSettingsCachingInfo: { enabled: false },
       text: { defaultEnabled: false },
       trackSwitchMode: { audio: "neverReplace" },
@@ -123,15 +124,19 @@ export const attachDash: Engine = (options) => {
     isAutomatic: () => player.getSettings().streaming?.abr?.autoSwitchBitrate?.video === true,
     setAutomatic: (isAutomatic) => setAutomaticQuality(player, isAutomatic),
   });
+  let targetSeconds = BUFFER_TARGET_SECONDS;
+  // dash.js adds a segment's duration to its buffer before it compares that with the target.
+  const setTarget = (seconds: number): void => {
+    targetSeconds = seconds;
+    const segmentSeconds = player.getCurrentRepresentationForType("video")?.segmentDuration || 0;
+    player.updateSettings({ streaming: { buffer: describeBufferTarget(seconds + segmentSeconds) } });
+  };
   player.on("fragmentLoadingCompleted", ({ request }: DashModule.FragmentLoadingCompletedEvent) => {
-    if (request.mediaType === "video" && request.type === "MediaSegment")
-      qualityLock.handleSegment(request.startTime + request.duration);
+    if (request.mediaType !== "video" || request.type !== "MediaSegment") return;
+    qualityLock.handleSegment(request.startTime + request.duration);
+    setTarget(targetSeconds);
   });
-  extendBufferAtGaps(
-    options,
-    () => [measureVideoBuffer(player)],
-    (seconds) => player.updateSettings({ streaming: { buffer: describeBufferTarget(seconds) } }),
-  );
+  extendBufferAtGaps(options, () => [measureVideoBuffer(player)], setTarget);
   // At each pruning, dash.js adds the cues of twice that interval divided by the rate, which at a high rate are too few.
   const shortenPruningInterval = (): void => {
     if (video.playbackRate < Math.SQRT2) return;
@@ -157,7 +162,7 @@ export const attachDash: Engine = (options) => {
       typeof error !== "string" && error.code === dashjs.MediaPlayer.errors.MANIFEST_ERROR_ID_NOSTREAMS_CODE;
     onError(isUnsupported ? new UnsupportedMediaError() : new Error("dash.js has failed", { cause: error }));
   });
-  player.initialize(video, new URL("manifest.mpd", playbackUrl).href, video.autoplay, startSeconds);
+  player.initialize(video, playback.dashUrl, video.autoplay, startSeconds);
   extendCompleteVideo(player, options);
   signal.addEventListener("abort", () => {
     player.destroy();

@@ -1,4 +1,4 @@
-import type { LongGop } from "./api.js";
+import type { LongGop, Playback } from "./api.js";
 import type { Choices, Menu, MenuId } from "./menus.js";
 
 /** A library requests the next segment when it holds less than this, so segments of up to 2.25 s fit in 6 s. */
@@ -6,7 +6,7 @@ export const BUFFER_TARGET_SECONDS = 3.75;
 
 export interface EngineOptions {
   video: HTMLVideoElement;
-  playbackUrl: URL;
+  playback: Playback;
   startSeconds: number;
   /** How much played media to keep. Removing the keyframe of the current GOP would remove all of it. */
   backBufferSeconds: number;

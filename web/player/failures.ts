@@ -1,4 +1,4 @@
-import { ApiError } from "./api.js";
+import { HttpError } from "../loader/index.js";
 
 const MIN_RETRY_DELAY_SECONDS = 1;
 const RESUMED_ELSEWHERE = "It was resumed in another tab or on another device.";
@@ -13,7 +13,7 @@ export class SupersededError extends Error {}
 
 /** Returns whether the operation that threw `error` can succeed later without any action of the viewer. */
 export function isTransient(error: unknown): boolean {
-  if (error instanceof ApiError) return error.status >= 500 || [408, 429].includes(error.status);
+  if (error instanceof HttpError) return error.status >= 500 || [408, 429].includes(error.status);
   return !(error instanceof UnsupportedMediaError || error instanceof SupersededError);
 }
 
@@ -22,10 +22,10 @@ export function describeFailure(error: unknown): string {
   if (error instanceof UnsupportedMediaError) return "This browser cannot decode it. Use another browser or device.";
   if (error instanceof DamagedMediaError) return "This part of it is damaged. Skip ahead, and tell your provider.";
   if (error instanceof SupersededError) return RESUMED_ELSEWHERE;
-  if (error instanceof ApiError && error.code === "resource_exhausted") {
+  if (error instanceof HttpError && error.code === "resource_exhausted") {
     return "The service is full. Keep this page open: it tries again by itself.";
   }
-  if (!(error instanceof ApiError) || isTransient(error)) {
+  if (!(error instanceof HttpError) || isTransient(error)) {
     return "The service is not responding. Check your connection and keep this page open: it tries again by itself.";
   }
   if (error.status === 401) return "This link has expired or is not valid. Get a new link from your provider.";
@@ -40,6 +40,6 @@ export function describeFailure(error: unknown): string {
 
 /** The delay is partly random, so that the viewers of a failed server do not all return at once. */
 export function waitBeforeRetry(error: unknown): Promise<void> {
-  const seconds = Math.max(MIN_RETRY_DELAY_SECONDS, error instanceof ApiError ? error.retryAfterSeconds : 0);
+  const seconds = Math.max(MIN_RETRY_DELAY_SECONDS, error instanceof HttpError ? error.retryAfterSeconds : 0);
   return new Promise((resolve) => setTimeout(resolve, 1000 * (seconds + Math.random())));
 }

@@ -1,4 +1,5 @@
 import type HlsClass from "hls.js";
+import { createHlsLoader } from "../loader/index.js";
 import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
 import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
@@ -27,8 +28,8 @@ function getSubtitleMenu(video: HTMLVideoElement): Menu {
 }
 
 /** For browsers without Media Source Extensions, such as Safari on older iPhones. */
-const attachNativeHls: Engine = ({ video, playbackUrl, startSeconds, signal }) => {
-  video.src = new URL(`master.m3u8#t=${String(startSeconds)}`, playbackUrl).href;
+const attachNativeHls: Engine = ({ video, playback, startSeconds, signal }) => {
+  video.src = `${playback.hlsUrl}#t=${String(startSeconds)}`;
   signal.addEventListener("abort", () => {
     video.removeAttribute("src");
     video.load();
@@ -72,6 +73,7 @@ export const attachHls: Engine = (options) => {
   video.addEventListener("loadeddata", () => applyChoice(getSubtitleMenu(video), choices.subtitles), { signal });
   if (!Hls.isSupported()) return attachNativeHls(options);
   const hls = new Hls({
+    loader: createHlsLoader(options.playback, Hls),
     autoStartLoad: false,
     audioPreference: choices.audio === undefined ? undefined : { name: choices.audio },
     maxBufferLength: BUFFER_TARGET_SECONDS,
@@ -118,7 +120,7 @@ export const attachHls: Engine = (options) => {
     if (data.response?.code !== undefined) options.onErrorStatus(data.response.code);
     if (data.fatal) options.onError(isUnsupported ? new UnsupportedMediaError() : data.error);
   });
-  hls.loadSource(new URL("master.m3u8", options.playbackUrl).href);
+  hls.loadSource(options.playback.hlsUrl);
   hls.attachMedia(video);
   signal.addEventListener("abort", () => hls.destroy());
   return () => getMenus(hls, options, qualityLock);

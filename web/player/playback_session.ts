@@ -124,6 +124,7 @@ export class PlaybackSession {
     this.reportState("stopped");
     this.lifetime.abort();
     this.engineLifetime.abort();
+    void this.playback.close();
     this.messageBox.hideMessage();
   }
 
@@ -146,21 +147,21 @@ export class PlaybackSession {
     // A shorter version may have replaced the title. For a position at or after the end, hls.js starts at 0.
     const targetSeconds = Math.min(
       this.positionSeconds,
-      Math.max(0, this.playback.durationSeconds - END_MARGIN_SECONDS),
+      Math.max(0, this.playback.info.duration_s - END_MARGIN_SECONDS),
     );
-    const startSeconds = findDecodeStart(this.playback.longGops, targetSeconds);
+    const startSeconds = findDecodeStart(this.playback.info.long_gops, targetSeconds);
     this.isPreRolling = startSeconds < targetSeconds;
     if (this.isPreRolling) runPreRoll(this.video, targetSeconds, signal, () => handleFirstFrame());
     const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
       video: this.video,
-      playbackUrl: this.playback.url,
+      playback: this.playback,
       startSeconds,
       backBufferSeconds: Math.max(
         MIN_BACK_BUFFER_SECONDS,
-        ...this.playback.longGops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
+        ...this.playback.info.long_gops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
       ),
-      longGops: this.playback.longGops,
-      hiddenStartSeconds: this.playback.hiddenStartSeconds,
+      longGops: this.playback.info.long_gops,
+      hiddenStartSeconds: this.playback.info.hidden_start_s,
       choices: this.choices,
       signal,
       onProgress: () => (this.underrunSeconds = 0),
@@ -172,7 +173,7 @@ export class PlaybackSession {
       if (this.isPreRolling && this.isPaused) this.video.pause();
       this.isPreRolling = false;
       this.getMenus = getMenus;
-      watchSeeks(this.video, this.playback.longGops, signal, () => {
+      watchSeeks(this.video, this.playback.info.long_gops, signal, () => {
         if (!this.isRecovering) this.restartEngine();
       });
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
@@ -257,9 +258,10 @@ export class PlaybackSession {
       // The playback's URL has expired, or its title was replaced or deleted.
       if (!hasStatus(error, 401, 404)) throw error;
       if (this.isSuperseded()) throw new SupersededError();
-      const { streamId } = this.playback;
-      this.playback = await startPlayback(this.title, streamId);
-      if (this.playback.streamId === streamId) return;
+      const previous = this.playback;
+      this.playback = await startPlayback(this.title, previous.streamId);
+      void previous.close();
+      if (this.playback.streamId === previous.streamId) return;
       // The element's position belongs to the previous stream, whose film may have been another one.
       this.readVideoState();
       this.getMenus = null;
@@ -275,7 +277,7 @@ export class PlaybackSession {
     this.saveEntry();
     if (this.getMenus === null) return this.restartEngine(); // A starting engine may have read the choices already.
     // Inside a long GOP, the next segment of another rendition cannot be decoded.
-    if (id === "quality" && this.playback.longGops.length > 0) return this.restartEngine();
+    if (id === "quality" && this.playback.info.long_gops.length > 0) return this.restartEngine();
     menu.selectItem(index);
     const { buffered } = this.video;
     if (id !== "subtitles" && buffered.length > 0) {
@@ -300,7 +302,8 @@ export class PlaybackSession {
 
   private writeEntry(hasEnded: boolean): void {
     const { id: sessionId, positionSeconds, storedSeconds, choices } = this;
-    const { streamId, titleVersion } = this.playback;
+    const { streamId } = this.playback;
+    const titleVersion = this.playback.info.title_version;
     const entry = { sessionId, streamId, titleVersion, positionSeconds, storedSeconds, hasEnded, choices };
     this.history.setEntry(this.title, entry);
   }

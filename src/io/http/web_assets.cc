@@ -19,10 +19,12 @@ std::string GetContentType(std::string_view name) {
 
 }  // namespace
 
-void AddWebAssetRoutes(HttpServer& server, const std::string& prefix, std::span<const WebAsset> assets) {
+void AddWebAssetRoutes(HttpServer& server, const std::string& prefix, std::span<const WebAsset> assets,
+                       std::string_view connect_sources) {
+  const std::string policy = fmt::format("{}; connect-src {}", kContentSecurityPolicy, connect_sources);
   for (const WebAsset& asset : assets) {
     const HttpResponse response{.headers = {{"content-type", GetContentType(asset.name)},
-                                            {"content-security-policy", kContentSecurityPolicy},
+                                            {"content-security-policy", policy},
                                             {"x-content-type-options", "nosniff"},
                                             {"referrer-policy", "no-referrer"},
                                             {"cache-control", "no-cache"},

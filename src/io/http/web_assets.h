@@ -15,7 +15,8 @@ struct WebAsset {
 };
 
 // Serves each asset at `prefix` + its name, and index.html also at `prefix`, which starts and ends with a slash.
-// The pages' content security policy allows no inline script and no request to another origin.
-void AddWebAssetRoutes(HttpServer& server, const std::string& prefix, std::span<const WebAsset> assets);
+// The pages' content security policy allows no inline script, and lets scripts fetch only from `connect_sources`.
+void AddWebAssetRoutes(HttpServer& server, const std::string& prefix, std::span<const WebAsset> assets,
+                       std::string_view connect_sources = "'self'");
 
 }  // namespace stripecast
