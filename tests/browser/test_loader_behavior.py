@@ -90,6 +90,28 @@ def test_a_loader_that_reaches_no_node_becomes_a_gateway_playback(
     assert look_up_stream(cluster, page.evaluate_script("playback.streamId"))["position_s"] > 12
 
 
+def test_two_faulty_slots(start_cluster: StartCluster, film: Path, network: EmulatedNetwork, page: LoaderPage) -> None:
+    cluster = start_cluster(group_size=7, parity_count=2, spares=0)
+    page.start_playback("hls", ingest_film(cluster, film))
+    page.wait_for_position(0.5)
+    track = page.get_video_track()
+    pids = dict(zip(list_node_ports(cluster), (node["pid"] for node in cluster.get_status()["nodes"])))
+
+    # The holder dies inside its response, and then so does the first alternate.
+    def kill_sender(port: int) -> None:
+        def kill_node() -> None:
+            kill_process(pids.pop(port))
+            network.drop_connections(port)
+
+        network.set_trigger(port, 80_000, kill_node)
+
+    page.intercept_unit(track, 4, kill_sender, request_count=2)
+    page.wait_for_position(24)
+    requests = [request for request in page.list_requests(f"/{track}/4\\b") if request["method"] == "GET"]
+    assert [bool(request["range"]) for request in requests] == [False, True, True] and len(pids) == 5
+    assert page.list_requests(r"\.m4s") == [] and page.judge_frames().defects == []
+
+
 def test_positions_are_stored_through_another_gateway_until_a_resume_elsewhere(
     start_cluster: StartCluster, film: Path, page: LoaderPage
 ) -> None:

@@ -42,11 +42,10 @@ export class TrackClient {
   async fetchSegment(segment: Segment, { deadlineMs, signal, onProgress }: SegmentRequest): Promise<ArrayBuffer> {
     const chunks: Uint8Array[] = [];
     let total: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
-    // The round trips between the units of a segment are a part of its transfer.
     const addProgress = ({ loadedBytes, latencyMs, transferMs }: Progress): Progress => ({
       loadedBytes: total.loadedBytes + loadedBytes,
       latencyMs: total.loadedBytes > 0 ? total.latencyMs : latencyMs,
-      transferMs: total.transferMs + transferMs + (total.loadedBytes > 0 ? latencyMs : 0),
+      transferMs: total.transferMs + transferMs,
     });
     const parts = this.getNodes() ? segment.units.map((unit) => [unit]) : [segment.units];
     for (const units of parts) {

@@ -15,7 +15,7 @@ export interface RequestSource extends Source {
 export interface Progress {
   loadedBytes: number;
   latencyMs: number;
-  /** From the first byte on. */
+  /** For which the bytes were under way. */
   transferMs: number;
 }
 
@@ -47,6 +47,8 @@ class Transfer {
   private readonly controllers = new Map<RequestAttempt, AbortController>();
   private readonly progress: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
   private chunks: Uint8Array[] = [];
+  /** All chunks but the first of each sender, whose start is not observable. */
+  private timed = { byteCount: 0, durationMs: 0 };
   private sender: RequestAttempt | null = null;
   private lastByteMs = performance.now();
   private lastError: Error | null = null;
@@ -149,17 +151,24 @@ class Transfer {
 
   private discardBytes(): void {
     this.chunks = [];
-    this.progress.loadedBytes = this.progress.transferMs = 0;
+    this.progress.loadedBytes = 0;
+    this.timed = { byteCount: 0, durationMs: 0 };
   }
 
   private appendBytes(attempt: RequestAttempt, bytes: Uint8Array): void {
     const nowMs = performance.now();
     if (this.sender === null) this.progress.latencyMs = Math.min(nowMs - attempt.startMs, MAX_LATENCY_MS);
-    if (this.sender === attempt) this.progress.transferMs += nowMs - this.lastByteMs;
+    const { timed, progress } = this;
+    if (this.sender === attempt) {
+      timed.byteCount += bytes.length;
+      timed.durationMs += nowMs - this.lastByteMs;
+    }
     this.sender = attempt;
     this.lastByteMs = nowMs;
     this.chunks.push(bytes);
-    this.progress.loadedBytes += bytes.length;
+    progress.loadedBytes += bytes.length;
+    const untimedMs = ((progress.loadedBytes - timed.byteCount) * timed.durationMs) / (timed.byteCount || 1);
+    progress.transferMs = timed.durationMs + Math.min(untimedMs, progress.latencyMs);
     const { cancelled, suspected } = this.policy.recordBytes(attempt, bytes.length, nowMs);
     this.cancelAttempts(cancelled);
     suspected.forEach(this.request.onSuspected);

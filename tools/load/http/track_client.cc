@@ -106,7 +106,7 @@ TransferRequest TrackClient::PlanTransfer(const FileRequest& segment) {
 
 void TrackClient::RecordCompletion(const Transfer& transfer) {
   last_length_ = transfer.byte_count();
-  gateways_.downlink().RecordTransfer(transfer.byte_count(), transfer.transfer_time());
+  gateways_.downlink().RecordTransfer(transfer.byte_count(), transfer.GetTransferTime());
   if (!UsesNodes() || last_length_ == 0) return;
   nodes_.health.RecordCompletedUnit(transfer.last_source().server);
   if (nodes_.health.IsEveryNodeUnreachable()) gateways_.ConvertPlayback();

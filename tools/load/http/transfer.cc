@@ -18,6 +18,12 @@ Transfer::Transfer(FetchContext context, TransferRequest request, DownloadSink s
   StartAttempt();
 }
 
+Duration Transfer::GetTransferTime() const {
+  const double untimed_share = static_cast<double>(summary_.byte_count - timed_byte_count_) /
+                               static_cast<double>(std::max<uint64_t>(timed_byte_count_, 1));
+  return timed_duration_ + std::min(FromSeconds(untimed_share * ToSeconds(timed_duration_)), latency_);
+}
+
 // Bytes only postpone the next attempt, so they do not restart the timer.
 void Transfer::HandleTimer() {
   std::erase_if(exchanges_, [this](const auto& entry) { return !policy_.IsOpen(entry.first); });
@@ -49,14 +55,16 @@ void Transfer::HandleBody(const Attempt& attempt, TimePoint start_time, const Ht
   const TimePoint now = loop_.Now();
   if (!sender_) latency_ = std::min<Duration>(now - start_time, kMaxLatency);
   if (sender_ && sender_->number == attempt.number) {
-    transfer_time_ += now - last_byte_time_;
+    timed_byte_count_ += bytes.size();
+    timed_duration_ += now - last_byte_time_;
   } else {
     sender_ = attempt;
     request_.handle_response(attempt.source, head);
     if (head.status != 206 && summary_.byte_count > 0) {
       context_.log.RecordEvent("discard {} {} 0", request_.unit, summary_.byte_count);
       summary_ = {};
-      transfer_time_ = {};
+      timed_byte_count_ = 0;
+      timed_duration_ = {};
       sink_.discard_bytes();
     }
   }
@@ -73,7 +81,7 @@ void Transfer::HandleBody(const Attempt& attempt, TimePoint start_time, const Ht
 void Transfer::HandleResponse(const Attempt& attempt, const std::string& target, const Result<HttpResponse>& response) {
   if (!policy_.IsOpen(attempt.number)) return;
   if (response && response->status / 100 == 2) {
-    summary_.duration = latency_ + transfer_time_;
+    summary_.duration = latency_ + timed_duration_;
     return Finish(summary_);
   }
   if (response && request_.handle_response(attempt.source, *response))

@@ -26,8 +26,8 @@ class Transfer final : public Download {
 
   [[nodiscard]] uint64_t byte_count() const { return summary_.byte_count; }
   [[nodiscard]] Duration latency() const { return latency_; }
-  // From the first byte on, without the waits for failed servers.
-  [[nodiscard]] Duration transfer_time() const { return transfer_time_; }
+  // For which the bytes were under way.
+  [[nodiscard]] Duration GetTransferTime() const;
   // Requires a byte.
   [[nodiscard]] const Source& last_source() const { return sender_->source; }
 
@@ -49,7 +49,9 @@ class Transfer final : public Download {
   std::optional<Attempt> sender_;
   TimePoint last_byte_time_;
   Duration latency_{};
-  Duration transfer_time_{};
+  // Of all reads but the first of each sender, whose start is not observable.
+  uint64_t timed_byte_count_ = 0;
+  Duration timed_duration_{};
   DownloadSummary summary_;
   std::unique_ptr<Timer> timer_;
 };
