@@ -32,8 +32,11 @@ class SegmentDownload {
     this.result = track.fetchSegment(segment, { deadlineMs, signal: this.controller.signal, onProgress });
   }
 
-  abortWith(signal: AbortSignal): void {
-    signal.addEventListener("abort", () => this.controller.abort());
+  /** Returns the result, unless `signal` aborts the download first. */
+  awaitResult(signal: AbortSignal): Promise<ArrayBuffer> {
+    const abort = (): void => this.controller.abort();
+    signal.addEventListener("abort", abort);
+    return this.result.finally(() => signal.removeEventListener("abort", abort));
   }
 }
 
@@ -92,12 +95,11 @@ export class FileLoader {
     const download =
       this.takePrefetch(track, segment) ??
       new SegmentDownload(track, segment, urgency.leadMs === null ? null : performance.now() + urgency.leadMs);
-    download.abortWith(signal);
     download.onProgress = () => {
       const { progress } = download;
       onProgress({ ...progress, totalBytes: Math.max(segment.expectedLength, progress.loadedBytes + 1) });
     };
-    const data = await download.result;
+    const data = await download.awaitResult(signal);
     onProgress({ ...download.progress, totalBytes: data.byteLength });
     if (urgency.leadMs === null && urgency.playableMs !== null) {
       const delayMs = track.earliestStartMs - performance.now();

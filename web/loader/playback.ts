@@ -61,7 +61,7 @@ export class Playback {
     if (options.reportsPosition === false) return;
     const sendReport = this.sendReport.bind(this);
     reportPositions(options.video, this.tracker, sendReport, this.handleReportFailure.bind(this), this.signal);
-    addListener(globalThis, ["pagehide"], this.signal, () => void this.reportStop());
+    if (typeof window !== "undefined") addListener(window, ["pagehide"], this.signal, () => void this.reportStop());
   }
 
   /** Aborted when the playback is closed or has been ended. */
