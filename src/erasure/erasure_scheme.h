@@ -39,8 +39,6 @@ class ErasureScheme {
   [[nodiscard]] constexpr SlotMask GetAllSlots() const { return GetSlotBit(group_size_) - 1; }
   // At this level, the slot of P alone can produce each unit of its stripe.
   [[nodiscard]] constexpr uint32_t GetMaxMirrorLevel() const { return data_count() - 1; }
-  // Returns the number of nodes that carry the group's load under the faults for which admission reserves.
-  [[nodiscard]] constexpr uint32_t GetSurvivorCount() const { return group_size_ - parity_count_; }
 
   // Returns whether every piece can be read or reconstructed without `faulty_slots`.
   [[nodiscard]] constexpr bool CanTolerate(SlotMask faulty_slots) const {

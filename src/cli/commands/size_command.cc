@@ -2,15 +2,60 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
-#include "erasure/stripe_map.h"
+#include "erasure/loss_model.h"
 #include "headend/admission/admission_options.h"
 #include "headend/admission/capacity_model.h"
+#include "protocol/capacity.h"
 
 namespace stripecast {
 namespace {
 
 constexpr double kMaxDiskFillShare = 0.9;
 constexpr uint64_t kGroupsPerSpare = 4;
+
+constexpr std::array kComparedLayouts{GroupLayout(ErasureScheme(8)), GroupLayout(ErasureScheme(12, 2)),
+                                      GroupLayout(ErasureScheme(12, 2), 1), GroupLayout(ErasureScheme(16, 2))};
+
+// A cluster of one layout that meets the requirements.
+struct ClusterSize {
+  [[nodiscard]] uint64_t node_count() const { return group_count * layout.scheme().group_size(); }
+  [[nodiscard]] uint64_t spare_count() const { return (group_count + kGroupsPerSpare - 1) / kGroupsPerSpare; }
+
+  GroupLayout layout;
+  uint32_t group_capacity = 0;
+  Resource resource = Resource::kLink;
+  uint64_t group_count = 0;
+  const char* limit = "";
+  double stored_tb = 0;
+  LossProbability loss;
+};
+
+Json DescribeSize(const ClusterSize& size) {
+  return {{"group_size", size.layout.scheme().group_size()},
+          {"parity_count", size.layout.scheme().parity_count()},
+          {"reserved_faults", size.layout.reserved_fault_count()},
+          {"groups", size.group_count},
+          {"nodes", size.node_count()},
+          {"spares", size.spare_count()},
+          {"limited_by", size.limit},
+          {"limiting_resource", GetResourceName(size.resource)},
+          {"viewers_per_group", size.group_capacity},
+          {"viewer_capacity", size.group_count * size.group_capacity},
+          {"stored_tb", size.stored_tb},
+          {"annual_stripe_loss_probability", size.loss.of_stripe},
+          {"annual_group_loss_probability", size.loss.of_group}};
+}
+
+std::string FormatComparison(std::span<const ClusterSize> sizes) {
+  Table table{{"LAYOUT", "RESERVED FAULTS", "NODES", "VIEWERS", "STORED", "STRIPE LOSS/YEAR", "GROUP LOSS/YEAR"}};
+  for (const ClusterSize& size : sizes) {
+    table.push_back({fmt::format("{}+{}", size.layout.scheme().data_count(), size.layout.scheme().parity_count()),
+                     std::to_string(size.layout.reserved_fault_count()), std::to_string(size.node_count()),
+                     std::to_string(size.group_count * size.group_capacity), fmt::format("{:.1f} TB", size.stored_tb),
+                     fmt::format("{:.1e}", size.loss.of_stripe), fmt::format("{:.1e}", size.loss.of_group)});
+  }
+  return FormatTable(std::move(table));
+}
 
 class SizeCommand {
  public:
@@ -26,56 +71,76 @@ class SizeCommand {
     add_number("--cpu-mbit", resources_.cpu_mbit, 1, 1e7, "What a node's CPUs can send: cpu_mbit of `status --json`")
         ->default_str("");
     add_number("--group-size", group_size_, kMinGroupSize, kMaxGroupSize, "Nodes in each group");
+    add_number("--parity-count", parity_count_, 1, kMaxParityCount, "The faulty nodes that each group survives");
+    add_number("--reserved-faults", resources_.reserved_faults, 1, kMaxParityCount,
+               "Those that admission reserves for [all]")
+        ->default_str("");
     add_number("--mirror-level", mirror_level_, 0, kMaxGroupSize, "Mirror layers of every title");
     add_number("--library-tb", library_tb_, 0, 1e6, "The size of all titles");
     add_number("--disk-tb", disk_tb_, 0.001, 1e4, "The size of a node's disk");
+    add_number("--disk-failure-rate", disk_.annual_failure_rate, 0, 1, "The share of disks that fail in a year");
+    add_number("--unreadable-bit-rate", disk_.unreadable_bit_rate, 0, 1e-9, "Unrecoverable errors for each bit read");
   }
 
   void Run(CommandContext& context) const {
-    const ErasureScheme scheme(group_size_);
-    const auto [group_capacity, resource] = ComputeGroupCapacity(scheme);
-    const double stored_tb = library_tb_ * (group_size_ + mirror_level_) / scheme.data_count();
-    const double groups_for_viewers = static_cast<double>(viewer_count_) / group_capacity;
-    const double groups_for_storage = stored_tb / (group_size_ * disk_tb_ * kMaxDiskFillShare);
-    const auto group_count = static_cast<uint64_t>(std::ceil(std::max(groups_for_viewers, groups_for_storage)));
-    const uint64_t spare_count = (group_count + kGroupsPerSpare - 1) / kGroupsPerSpare;
-    const char* limit = groups_for_storage > groups_for_viewers ? "storage" : "viewers";
-    context.PrintResult(
-        {{"groups", group_count},
-         {"nodes", group_count * group_size_},
-         {"spares", spare_count},
-         {"limited_by", limit},
-         {"limiting_resource", GetResourceName(resource)},
-         {"viewers_per_group", group_capacity},
-         {"viewer_capacity", group_count * group_capacity},
-         {"stored_tb", stored_tb}},
-        FormatTable(
-            {{"Groups", fmt::format("{}, determined by {}", group_count, limit)},
-             {"Nodes", fmt::format("{}, and {} spare", group_count * group_size_, spare_count)},
-             {"Viewers", fmt::format("{} ({} in each group, with one node dead and its rebuild running)",
-                                     group_count * group_capacity, group_capacity)},
-             {"Tightest resource", std::string(GetResourceName(resource))},
-             {"Storage", fmt::format("{:.1f} of {:.1f} TB", stored_tb, group_count * group_size_ * disk_tb_)}}));
-  }
-
- private:
-  [[nodiscard]] std::pair<uint32_t, Resource> ComputeGroupCapacity(ErasureScheme scheme) const {
+    const ErasureScheme scheme = GetValueOrThrow(MakeErasureScheme(group_size_, parity_count_));
     if (mirror_level_ > scheme.GetMaxMirrorLevel()) {
       ThrowError("--mirror-level {} exceeds {}, the highest level in a group of {}", mirror_level_,
                  scheme.GetMaxMirrorLevel(), scheme.group_size());
     }
+    if (resources_.reserved_faults > parity_count_)
+      ThrowError("--reserved-faults {} exceeds --parity-count {}", resources_.reserved_faults, parity_count_);
+    const std::optional<ClusterSize> size = ComputeSize(GroupLayout(scheme, resources_.reserved_faults));
+    if (!size) ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
+
+    std::vector<ClusterSize> sizes{*size};
+    for (const GroupLayout layout : kComparedLayouts) {
+      if (const auto other = ComputeSize(layout); other && layout != size->layout) sizes.push_back(*other);
+    }
+    Json result = DescribeSize(*size);
+    for (const ClusterSize& compared : sizes) result["layouts"].push_back(DescribeSize(compared));
+    const char* faults = size->layout.reserved_fault_count() == 1 ? "one node dead and its rebuild"
+                                                                  : "two nodes dead and their rebuilds";
+    const std::string summary =
+        FormatTable({{"Groups", fmt::format("{}, determined by {}", size->group_count, size->limit)},
+                     {"Nodes", fmt::format("{}, and {} spare", size->node_count(), size->spare_count())},
+                     {"Viewers", fmt::format("{} ({} in each group, with {} running)",
+                                             size->group_count * size->group_capacity, size->group_capacity, faults)},
+                     {"Tightest resource", std::string(GetResourceName(size->resource))},
+                     {"Storage", fmt::format("{:.1f} of {:.1f} TB", size->stored_tb,
+                                             static_cast<double>(size->node_count()) * disk_tb_)}});
+    context.PrintResult(result, summary + "\n\n" + FormatComparison(sizes));
+  }
+
+ private:
+  // Returns nothing if the layout admits no stream.
+  [[nodiscard]] std::optional<ClusterSize> ComputeSize(GroupLayout layout) const {
+    const ErasureScheme scheme = layout.scheme();
     GroupResources resources = resources_;
     resources.scheme = scheme;
+    resources.reserved_faults = layout.reserved_fault_count();
     const StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
                                 .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
-                                .mirror_level = mirror_level_,
+                                .mirror_level = std::min(mirror_level_, scheme.GetMaxMirrorLevel()),
                                 .viewer_xor = ViewerXor::kPrefix};
-    const uint32_t capacity = ComputeMaxStreamCount(resources, ComputeStreamLoad(scheme, profile));
-    if (capacity == 0)
-      ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
+    ClusterSize size{layout, ComputeMaxStreamCount(resources, ComputeStreamLoad(layout, profile))};
+    if (size.group_capacity == 0) return std::nullopt;
     StreamLoad load;
-    load.Add(ComputeStreamLoad(scheme, profile), capacity);
-    return {capacity, ComputeLoadShare(resources, load).resource};
+    load.Add(ComputeStreamLoad(layout, profile), size.group_capacity);
+    size.resource = ComputeLoadShare(resources, load).resource;
+
+    size.stored_tb = library_tb_ * (scheme.group_size() + profile.mirror_level) / scheme.data_count();
+    const double groups_for_viewers = static_cast<double>(viewer_count_) / size.group_capacity;
+    const double groups_for_storage = size.stored_tb / (scheme.group_size() * disk_tb_ * kMaxDiskFillShare);
+    size.group_count = static_cast<uint64_t>(std::ceil(std::max(groups_for_viewers, groups_for_storage)));
+    size.limit = groups_for_storage > groups_for_viewers ? "storage" : "viewers";
+
+    const auto node_count = static_cast<double>(size.node_count());
+    DiskReliability disk = disk_;
+    disk.stored_bytes = 1e12 * (library_tb_ > 0 ? size.stored_tb / node_count : disk_tb_ * kMaxDiskFillShare);
+    disk.rebuild_bytes_per_second = kRebuildShare * GetNodeRate(resources, GetSlowestResource(resources)) / 8;
+    size.loss = ComputeLossProbability(scheme, node_count, disk);
+    return size;
   }
 
   uint32_t viewer_count_ = 0;
@@ -85,6 +150,8 @@ class SizeCommand {
   double library_tb_ = 0;
   double disk_tb_ = 4;
   uint32_t group_size_ = GroupResources().scheme.group_size();
+  uint32_t parity_count_ = 1;
+  DiskReliability disk_;
   GroupResources resources_{
       .link_mbit = 10'000, .disk_mib_s = 1000, .reserves_rebuild = true, .utilization = AdmissionOptions().utilization};
 };

@@ -37,9 +37,10 @@ BacklogForecast::Streams MakeStreams(int64_t phase_s, double rate, double chain_
 }  // namespace
 
 void AdmissionForecast::VisitCohorts(const GroupResources& resources, const auto& visit) const {
-  // A node keeps one unit in group_size * data_count of the media between a leader and its last follower.
-  double cacheable_bits =
-      8 * kUsableCacheShare * resources.cache_bytes * resources.scheme.group_size() * resources.scheme.data_count();
+  // A node keeps one unit in group_size * data_count of the media between a leader and its last follower, for each
+  // fault.
+  double cacheable_bits = 8 * kUsableCacheShare * resources.cache_bytes * resources.scheme.group_size() *
+                          resources.scheme.data_count() / resources.GetLayout().reserved_fault_count();
   for (const auto& [id, usage] : table_.replicas()) {
     if (!IsPopular(usage, resources)) continue;
     for (const auto& [key, cohort] : usage.audience.cohorts()) {
@@ -60,7 +61,7 @@ StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const
   StreamLoad load = table_.load();
   for (const auto& [plan, rate] : follower_rates) {
     const auto [mirror_level, viewer_xor, partial_saving] = plan;
-    load.Add(ComputeChainLoad(resources.scheme, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
+    load.Add(ComputeChainLoad(resources.GetLayout(), {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
   }
   return load;
 }
@@ -77,7 +78,7 @@ void AdmissionForecast::Rebuild(const GroupResources& resources, WallTime now) {
     other_load_.Add(usage.playing_load, -1);
   }
 
-  backlog_ = BacklogForecast(resources.scheme.group_size(), (now - kQueueMemory).time_since_epoch() / 1s);
+  backlog_ = BacklogForecast(resources.GetLayout(), (now - kQueueMemory).time_since_epoch() / 1s);
   double unit_count = 0;
   VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
     const auto rate = static_cast<double>(cohort.bits_per_second);
@@ -105,8 +106,8 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   const CohortKey key = candidate.GetCohortKey();
   const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
   StreamLoad saved_load = saved_load_;
-  if (is_follower) saved_load.Add(ComputeChainLoad(resources.scheme, candidate.profile), 1);
-  StreamLoad load = ComputeStreamLoad(resources.scheme, candidate.profile);
+  if (is_follower) saved_load.Add(ComputeChainLoad(resources.GetLayout(), candidate.profile), 1);
+  StreamLoad load = ComputeStreamLoad(resources.GetLayout(), candidate.profile);
   load.Add(table_.load(), 1);
   load.Add(saved_load, -1);
   // The peaks of popular replicas are in `backlog_`.
@@ -142,7 +143,7 @@ bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_foll
     return backlog_.ComputePeaks(ComputeNodeShare(resources, other_load), begin_s, end_s);
   };
   if (!popular_replicas_.contains(candidate.replica.id)) {
-    StreamLoad other_load = ComputeStreamLoad(resources.scheme, candidate.profile);
+    StreamLoad other_load = ComputeStreamLoad(resources.GetLayout(), candidate.profile);
     other_load.Add(other_load_, 1);
     if (compute_peaks(other_load).excess_s > 0) return false;
     other_load_ = other_load;

@@ -47,7 +47,7 @@ class AdmissionForecast {
   Duration max_age_{};
   uint64_t schedule_version_ = 0;
   std::set<ReplicaId> popular_replicas_;
-  BacklogForecast backlog_{0, 0};
+  BacklogForecast backlog_{GroupLayout(ErasureScheme()), 0};
   StreamLoad other_load_;  // Of the streams that are not in `backlog_`.
   StreamLoad saved_load_;
   std::set<std::pair<ReplicaId, CohortKey>> refused_cohorts_;

@@ -61,7 +61,7 @@ class AdmissionForecastTest : public testing::Test {
 
   GroupResources resources_{.link_mbit = 400, .disk_mib_s = 1000, .utilization = 0.96, .cache_bytes = 128 << 20};
   WallTime now_{24h};
-  ReservationTable table_{kMap.scheme};
+  ReservationTable table_{GroupLayout(kMap.scheme)};
   AdmissionForecast forecast_{table_, MakeManifest};
 };
 
@@ -134,7 +134,7 @@ class AlignedStreamsTest : public testing::Test {
 
   double long_unit_length_ = 0;
   GroupResources resources_{.link_mbit = 400, .disk_mib_s = 1000, .utilization = 0.96, .cache_bytes = 128 << 20};
-  ReservationTable table_{kMap.scheme};
+  ReservationTable table_{GroupLayout(kMap.scheme)};
 };
 
 TEST_F(AlignedStreamsTest, APastPeakRefusesNoStream) {
@@ -183,7 +183,7 @@ class SmallGroup {
   }
 
   WallTime now{24h};
-  ReservationTable table{ErasureScheme(8)};
+  ReservationTable table{GroupLayout(ErasureScheme(8))};
 
  private:
   static constexpr UnitIndex kTitleUnitCount = 30;

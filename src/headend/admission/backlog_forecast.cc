@@ -1,16 +1,16 @@
 #include "headend/admission/backlog_forecast.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cmath>
 
 namespace stripecast {
 
-BacklogForecast::BacklogForecast(uint32_t group_size, int64_t start_s)
-    : group_size_(group_size),
-      row_size_((group_size + kLaneCount - 1) / kLaneCount),
-      bin_size_((group_size + 1) * row_size_),
+BacklogForecast::BacklogForecast(GroupLayout layout, int64_t start_s)
+    : group_size_(layout.scheme().group_size()),
+      has_pairs_(layout.reserved_fault_count() > 1),
+      row_size_((group_size_ + kLaneCount - 1) / kLaneCount),
+      bin_size_((group_size_ + 1) * row_size_),
       start_s_(start_s) {}
 
 void BacklogForecast::AddStreams(const TransferSchedule& schedule, const Streams& streams) {
@@ -42,23 +42,36 @@ BacklogForecast::Peaks BacklogForecast::ComputePeaks(double other_share, int64_t
   const auto service_s = static_cast<float>(1 - other_share);
   const size_t begin = std::max<int64_t>(0, begin_s - start_s_) * bin_size_;
   const size_t end = std::min(bins_.size(), std::max<int64_t>(0, end_s - start_s_) * bin_size_);
-  std::array<Lanes, size_t{kMaxGroupSize} * kMaxGroupSize / kLaneCount> backlogs{};
+  return has_pairs_ ? ComputePeaksOfFaults<true>(service_s, begin, end)
+                    : ComputePeaksOfFaults<false>(service_s, begin, end);
+}
+
+template <bool kHasPairs>
+BacklogForecast::Peaks BacklogForecast::ComputePeaksOfFaults(float service_s, size_t begin, size_t end) const {
+  std::vector<Lanes> backlogs((kHasPairs ? group_size_ * (group_size_ - 1) / 2 : group_size_) * row_size_);
   const auto get_maximum = [](Lanes first, Lanes second) { return first > second ? first : second; };
   Peaks peaks;
   for (size_t offset = 0; offset < end; offset += bin_size_) {
     Lanes bin_peaks{};
+    Lanes* backlog = backlogs.data();
+    const auto advance_backlog = [&](Lanes growth) {
+      *backlog = get_maximum(*backlog + growth, Lanes{});
+      bin_peaks = get_maximum(bin_peaks, *backlog++);
+    };
     for (size_t column = 0; column < row_size_; ++column) {
       const Lanes growth = bins_[offset + (group_size_ * row_size_) + column] - service_s;
       for (size_t index = column; index < group_size_ * row_size_; index += row_size_) {
-        backlogs[index] = get_maximum(backlogs[index] + bins_[offset + index] + growth, Lanes{});
-        bin_peaks = get_maximum(bin_peaks, backlogs[index]);
+        const Lanes failure_growth = bins_[offset + index] + growth;
+        if constexpr (!kHasPairs) advance_backlog(failure_growth);
+        for (size_t other = column; kHasPairs && other < index; other += row_size_)
+          advance_backlog(failure_growth + bins_[offset + other]);
       }
     }
     if (offset < begin) continue;
     const float backlog_s = std::max({bin_peaks[0], bin_peaks[1], bin_peaks[2], bin_peaks[3]});
     peaks.max_backlog_s = std::max<double>(peaks.max_backlog_s, backlog_s);
     if (backlog_s <= kMaxBacklogSeconds) continue;
-    for (const Lanes lanes : std::span(backlogs).first(group_size_ * row_size_)) {
+    for (const Lanes lanes : backlogs) {
       const Lanes excess = get_maximum(lanes - kMaxBacklogSeconds, Lanes{});
       peaks.excess_s += excess[0] + excess[1] + excess[2] + excess[3];
     }

@@ -2,11 +2,14 @@
 
 #include <vector>
 
+#include "erasure/group_layout.h"
 #include "headend/admission/transfer_schedule.h"
 
 namespace stripecast {
 
-// The work that each node of a group gets in each second, under each single failure. Not thread-safe.
+// The work that each node of a group gets in each second, under each reserved failure. Two failed slots count as
+// the sum of their single failures: that has the bursts of a crowd, while the capacity model has the longer chains
+// through Q, which are spread evenly. Not thread-safe.
 class BacklogForecast {
  public:
   // Streams in one phase. Each share is their bitrate over a node's rate; negative shares remove them.
@@ -28,7 +31,7 @@ class BacklogForecast {
   static constexpr float kMaxBacklogSeconds = 1;
 
   // Work that is released before `start_s` is ignored.
-  BacklogForecast(uint32_t group_size, int64_t start_s);
+  BacklogForecast(GroupLayout layout, int64_t start_s);
 
   void AddStreams(const TransferSchedule& schedule, const Streams& streams);
 
@@ -39,7 +42,11 @@ class BacklogForecast {
   static constexpr size_t kLaneCount = 4;
   using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float))));
 
+  template <bool kHasPairs>
+  [[nodiscard]] Peaks ComputePeaksOfFaults(float service_s, size_t begin, size_t end) const;
+
   size_t group_size_;
+  bool has_pairs_;  // Of failed slots.
   size_t row_size_;
   size_t bin_size_;
   int64_t start_s_;

@@ -30,8 +30,9 @@ constexpr double kCoveredDiscardShare = 0.03;
 constexpr double kMaxDiscardShare = 0.5;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
-DegradedCost GetProfileCost(ErasureScheme scheme, const StreamProfile& profile) {
-  DegradedCost cost = GetDegradedCost(scheme, profile.mirror_level, profile.viewer_xor);
+DegradedCost GetProfileCost(GroupLayout layout, const StreamProfile& profile) {
+  DegradedCost cost =
+      GetDegradedCost(layout.scheme(), profile.mirror_level, profile.viewer_xor, layout.reserved_fault_count());
   cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
   if (profile.audio.bits_per_second == 0) return cost;
   const DegradedCost audio_cost = GetProfileCost(scheme, {});
@@ -42,7 +43,7 @@ DegradedCost GetProfileCost(ErasureScheme scheme, const StreamProfile& profile) 
   return cost;
 }
 
-double GetSurvivorCount(const GroupResources& resources) { return resources.scheme.GetSurvivorCount(); }
+double GetSurvivorCount(const GroupResources& resources) { return resources.GetLayout().GetSurvivorCount(); }
 
 double GetRawNodeRate(const GroupResources& resources, Resource resource) {
   if (resource == Resource::kDisk) return resources.disk_mib_s * (8 << 20);
@@ -91,21 +92,21 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
   stream_count += weight * other.stream_count;
 }
 
-StreamLoad ComputeStreamLoad(ErasureScheme scheme, const StreamProfile& profile) {
-  const DegradedCost cost = GetProfileCost(scheme, profile);
+StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile) {
+  const DegradedCost cost = GetProfileCost(layout, profile);
   const double rate = profile.bits_per_second;
   const double stripe_variance = std::pow(profile.stripe_bits_per_second_deviation, 2);
   const double overhead = std::max(0.0, kStreamOverheadBitsPerSecond - (kCoveredOverheadShare * rate));
   return {.link_rate = (rate * cost.transfer_count) + overhead,
           .disk_rate = rate * cost.read_count,
           .stripe_variance = stripe_variance,
-          .unit_second_moment = (rate * rate) + (scheme.data_count() * stripe_variance),
+          .unit_second_moment = (rate * rate) + (layout.scheme().data_count() * stripe_variance),
           .played_rate = rate,
           .stream_count = 1};
 }
 
-StreamLoad ComputeChainLoad(ErasureScheme scheme, const StreamProfile& profile) {
-  const DegradedCost cost = GetProfileCost(scheme, profile);
+StreamLoad ComputeChainLoad(GroupLayout layout, const StreamProfile& profile) {
+  const DegradedCost cost = GetProfileCost(layout, profile);
   return {.link_rate = profile.bits_per_second * (cost.transfer_count - 1),
           .disk_rate = profile.bits_per_second * (cost.read_count - 1)};
 }

@@ -3,12 +3,15 @@
 #include <cstdint>
 
 #include "base/refusal.h"
+#include "erasure/group_layout.h"
 #include "erasure/reconstruction_plan.h"
 
 namespace stripecast {
 
-// What a group offers. The rates are those of its weakest node, which survives the worst single failure.
+// What a group offers. The rates are those of its weakest node, which survives the worst reserved failure.
 struct GroupResources {
+  [[nodiscard]] GroupLayout GetLayout() const { return GroupLayout(scheme, reserved_faults); }
+
   ErasureScheme scheme{8};
   double link_mbit = 0;
   double disk_mib_s = 0;
@@ -19,6 +22,7 @@ struct GroupResources {
   double cpu_stream_mbit = 0;     // The traffic that takes as much CPU time as one stream's control messages.
   double excess_rate = 0;   // The bits per second by which its streams will exceed their mean bitrates at their peak.
   double discard_rate = 0;  // The bits per second that the group sends for units that seeks and closes discard.
+  uint32_t reserved_faults = 0;  // See GroupLayout.
 };
 
 // The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix or from layers.
@@ -36,7 +40,7 @@ struct StreamProfile {
   AudioProfile audio;
 };
 
-// The work that a set of streams gives a whole group while one slot is excluded, in bits per second. Loads add up.
+// The work that a set of streams gives a whole group under its reserved faults, in bits per second. Loads add up.
 struct StreamLoad {
   void Add(const StreamLoad& other, double weight);
 
@@ -49,10 +53,10 @@ struct StreamLoad {
   double stream_count = 0;
 };
 
-StreamLoad ComputeStreamLoad(ErasureScheme scheme, const StreamProfile& profile);
+StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile);
 
 // Returns the part of ComputeStreamLoad that a stream saves if the nodes have kept its reconstructions.
-StreamLoad ComputeChainLoad(ErasureScheme scheme, const StreamProfile& profile);
+StreamLoad ComputeChainLoad(GroupLayout layout, const StreamProfile& profile);
 
 // Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.
 double GetNodeRate(const GroupResources& resources, Resource resource);

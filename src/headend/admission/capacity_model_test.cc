@@ -15,7 +15,7 @@ GroupResources MakeResources(double link_mbit, double disk_mib_s = 1000, bool re
 }
 
 uint32_t CountStreams(const GroupResources& resources, const StreamProfile& profile) {
-  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.scheme, profile));
+  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.GetLayout(), profile));
 }
 
 double ComputeLinkEfficiency(double link_mbit, const StreamProfile& profile) {
@@ -48,6 +48,17 @@ TEST(CapacityModelTest, FewViewersGetAWiderMargin) {
   EXPECT_FALSE(CanSendUnit(MakeResources(20), 3'600'000, /*has_long_units=*/false));
   EXPECT_TRUE(CanSendUnit(MakeResources(20), 2'300'000, /*has_long_units=*/true));
   EXPECT_FALSE(CanSendUnit(MakeResources(20), 2'400'000, /*has_long_units=*/true));
+}
+
+TEST(CapacityModelTest, ReservesForTwoFaultsUnlessTheGroupSaysOne) {
+  GroupResources resources{.scheme = ErasureScheme(12, 2), .link_mbit = 1400, .disk_mib_s = 1000, .utilization = 0.96};
+  const auto compute_efficiency = [&] {
+    const StreamLoad load = ComputeStreamLoad(resources.GetLayout(), {4e6, 0, 2, ViewerXor::kPrefix});
+    return ComputeMaxStreamCount(resources, load) * 4 / (12 * resources.link_mbit);
+  };
+  EXPECT_NEAR(compute_efficiency(), 0.527, 0.005);
+  resources.reserved_faults = 1;
+  EXPECT_NEAR(compute_efficiency(), 0.749, 0.005);
 }
 
 }  // namespace

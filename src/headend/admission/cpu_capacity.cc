@@ -83,8 +83,8 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     });
   }
 
-  const ErasureScheme scheme = GetErasureScheme(groups.at(group).config);
-  const double group_size = scheme.group_size();
+  const GroupLayout layout = GetGroupLayout(groups.at(group).config);
+  const double group_size = layout.scheme().group_size();
   CpuCapacity capacity{.node_mbit = std::numeric_limits<double>::max()};
   VisitNodes(groups.at(group), [&](const proto::CpuStatus& cpu, bool is_live) {
     if (!is_live) return;
@@ -97,11 +97,11 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     // parts of dead nodes.
     const double equal_share = 1 / pool.node_count;
     const double busy_share = pool.work_mbit > group_work_mbit ? group_work_mbit / live_count / pool.work_mbit : 0;
-    const double survivor_factor = pool.node_count >= group_size ? group_size / scheme.GetSurvivorCount() : 1;
+    const double survivor_factor = pool.node_count >= group_size ? group_size / layout.GetSurvivorCount() : 1;
     const double pool_mbit = ExtrapolateWork(pool.work_mbit, pool_utilization, cpu.pool_core_count() * core_mbit);
     capacity.node_mbit = std::min({capacity.node_mbit, pool_mbit * std::max(equal_share, busy_share) * survivor_factor,
                                    ExtrapolateWork(GetWorkMbit(cpu), cpu.thread_share(), core_mbit)});
-    capacity.stream_mbit += GetStreamMbit(cpu) * scheme.GetSurvivorCount() / live_count;
+    capacity.stream_mbit += GetStreamMbit(cpu) * layout.GetSurvivorCount() / live_count;
 
     const double idle_share = std::max(1 - std::max(pool_utilization, cpu.thread_share()), kMinCalibratedShare);
     capacity.idle_share = std::min(capacity.idle_share, idle_share);

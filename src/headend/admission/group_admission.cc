@@ -17,7 +17,7 @@ constexpr Duration kCopyReserveDuration = 2s;
 // More frequent resumes of one stream delay no other.
 constexpr Duration kMinResumeInterval = 5s;
 constexpr Duration kCpuUpdateInterval = 250ms;
-// After a double fault, nodes need this long to report the backlog of the stalled viewers. Above this load, those
+// After an outage, nodes need this long to report the backlog of the stalled viewers. Above this load, those
 // viewers would wait for the capacity that new ones take.
 constexpr Duration kOutageHoldDuration = 3s;
 constexpr double kMinOutageHoldLoad = 0.5;
@@ -48,7 +48,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
     : context_(context),
       group_(quorum.fence().group()),
       quorum_(quorum),
-      table_(GetErasureScheme(context.cluster.FindGroup(group_)->config)),
+      table_(GetGroupLayout(context.cluster.FindGroup(group_)->config)),
       tracker_(context, quorum, table_),
       forecast_(table_, std::bind_front(&GroupAdmission::FetchManifest, this)),
       cpu_timer_(context.loop.CreateTimer([this] { UpdateCpuCapacity(); })) {
@@ -73,7 +73,8 @@ GroupResources GroupAdmission::GetResources() const {
                            .cache_bytes = context_.options.IsBaseline() ? 0 : std::numeric_limits<double>::max(),
                            .cpu_mbit = cpu_capacity_.node_mbit,
                            .cpu_stream_mbit = cpu_capacity_.stream_mbit,
-                           .discard_rate = table_.discard_rate()};
+                           .discard_rate = table_.discard_rate(),
+                           .reserved_faults = table_.layout().reserved_fault_count()};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
@@ -263,8 +264,8 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupReso
                                                                  const StreamLoad& load) const {
   StreamLoad mean_load;
   if (table_.size() == 0) {
-    mean_load = ComputeStreamLoad(
-        resources.scheme, {.bits_per_second = kTypicalBitsPerSecond, .viewer_xor = context_.options.GetViewerXor()});
+    mean_load = ComputeStreamLoad(resources.GetLayout(), {.bits_per_second = kTypicalBitsPerSecond,
+                                                          .viewer_xor = context_.options.GetViewerXor()});
   } else {
     mean_load.Add(load, 1 / static_cast<double>(table_.size()));
   }

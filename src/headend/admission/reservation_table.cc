@@ -28,7 +28,7 @@ size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
 }
 
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
-  const Entry entry{reservation, ComputeStreamLoad(scheme_, reservation.profile), clock_, clock_};
+  const Entry entry{reservation, ComputeStreamLoad(layout_, reservation.profile), clock_, clock_};
   EraseReservation(id);
   entries_.emplace(id, entry);
   AccountEntry(entry, 1);
@@ -45,7 +45,7 @@ void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
   entry.reservation.profile.mirror_level = mirror_level;
-  entry.load = ComputeStreamLoad(scheme_, entry.reservation.profile);
+  entry.load = ComputeStreamLoad(layout_, entry.reservation.profile);
   AccountEntry(entry, 1);
 }
 

@@ -48,9 +48,10 @@ struct ReplicaUsage {
 // The reservations of one group, their total load and their expiry. Not thread-safe.
 class ReservationTable {
  public:
-  explicit ReservationTable(ErasureScheme scheme) : scheme_(scheme) {}
+  explicit ReservationTable(GroupLayout layout) : layout_(layout) {}
 
-  [[nodiscard]] ErasureScheme scheme() const { return scheme_; }
+  [[nodiscard]] GroupLayout layout() const { return layout_; }
+  [[nodiscard]] ErasureScheme scheme() const { return layout_.scheme(); }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
   // See GroupResources::discard_rate.
@@ -99,7 +100,7 @@ class ReservationTable {
   // `sign` is 1 or -1.
   void AccountEntry(const Entry& entry, int sign);
 
-  ErasureScheme scheme_;
+  GroupLayout layout_;
   Duration clock_{};
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;

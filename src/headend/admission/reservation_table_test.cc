@@ -15,7 +15,7 @@ void AddStreams(ReservationTable& table, uint64_t stream_count) {
 }
 
 TEST(ReservationTableTest, RepricesAndPinsARaisedMirrorLevel) {
-  ReservationTable table(ErasureScheme(8));
+  ReservationTable table{GroupLayout(ErasureScheme(8))};
   AddStreams(table, 2);
   table.SetMirrorLevel(StreamId{0}, 6);
   EXPECT_NEAR(table.load().link_rate, 4e6 + 5.5e6, 1);
@@ -27,7 +27,7 @@ TEST(ReservationTableTest, RepricesAndPinsARaisedMirrorLevel) {
 }
 
 TEST(ReservationTableTest, ExpiresDisconnectedAndPausedStreams) {
-  ReservationTable table(ErasureScheme(8));
+  ReservationTable table{GroupLayout(ErasureScheme(8))};
   AddStreams(table, 3);
   const auto advance_second = [&] {
     table.RecordConnection(StreamId{0}, /*is_paused=*/false);
@@ -41,7 +41,7 @@ TEST(ReservationTableTest, ExpiresDisconnectedAndPausedStreams) {
 }
 
 TEST(ReservationTableTest, PausedPlayerOutlivesItsGateway) {
-  ReservationTable table(ErasureScheme(8));
+  ReservationTable table{GroupLayout(ErasureScheme(8))};
   for (const uint64_t index : {0, 1, 2}) {
     table.PutReservation(StreamId{index}, {.pauses_without_connection = index > 0});
     table.RecordConnection(StreamId{index}, /*is_paused=*/index < 2);
@@ -53,7 +53,7 @@ TEST(ReservationTableTest, PausedPlayerOutlivesItsGateway) {
 TEST(ReservationTableTest, AveragesTheBuffersThatSeeksAndEarlyClosesDiscard) {
   constexpr WallTime kPhase(24h);
   constexpr double kBufferRate = 6e6 * 5 / 30;
-  ReservationTable table(ErasureScheme(8));
+  ReservationTable table{GroupLayout(ErasureScheme(8))};
   for (const uint64_t index : {0, 1, 2, 3}) {
     table.PutReservation(StreamId{index},
                          {.replica = {.duration = 100s}, .profile = {.bits_per_second = 6e6, .mirror_level = 6}});
