@@ -206,3 +206,15 @@ def test_size_follows_the_tighter_of_viewers_and_storage() -> None:
     assert size["viewer_capacity"] - size["viewers_per_group"] < 12000 <= size["viewer_capacity"]
     assert size["viewers_per_group"] < compute_size("--mirror-level", 2)["viewers_per_group"] < 7 * 2500 / 4
     assert compute_size("--library-tb", 630, "--disk-tb", 9)["groups"] == 12
+
+
+def test_size_compares_the_layouts_and_their_probabilities_of_loss() -> None:
+    arguments = ["size", "--viewers", 50000, "--group-size", 12, "--parity-count", 2]
+    size = json.loads(run_program(*arguments, "--json").stdout)
+    layouts = {(row["group_size"], row["parity_count"], row["reserved_faults"]): row for row in size["layouts"]}
+    assert list(layouts) == [(12, 2, 2), (8, 1, 1), (12, 2, 1), (16, 2, 2)]
+    assert size["viewers_per_group"] < 0.7 * layouts[12, 2, 1]["viewers_per_group"]
+    assert size["annual_stripe_loss_probability"] < 0.01 * layouts[8, 1, 1]["annual_stripe_loss_probability"]
+    assert "with two nodes dead" in run_program(*arguments).stdout
+    result = run_program("size", "--viewers", 1, "--reserved-faults", 2, check=False)
+    assert result.returncode == 1 and "exceeds --parity-count 1" in result.stderr
