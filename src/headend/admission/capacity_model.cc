@@ -35,7 +35,7 @@ DegradedCost GetProfileCost(GroupLayout layout, const StreamProfile& profile) {
       GetDegradedCost(layout.scheme(), profile.mirror_level, profile.viewer_xor, layout.reserved_fault_count());
   cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
   if (profile.audio.bits_per_second == 0) return cost;
-  const DegradedCost audio_cost = GetProfileCost(scheme, {});
+  const DegradedCost audio_cost = GetProfileCost(layout, {});
   const double audio_share = profile.audio.bits_per_second / profile.bits_per_second;
   cost.transfer_count =
       std::lerp(cost.transfer_count, audio_cost.transfer_count + (profile.audio.is_relayed ? 1 : 0), audio_share);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "erasure/manifest.h"
-#include "erasure/stripe_map.h"
+#include "erasure/piece_info.h"
 #include "protocol/title_tracks.h"
 
 namespace stripecast {
@@ -40,7 +40,9 @@ Result<> ValidateSummary(std::string_view subject, const proto::RenditionInfo& i
 Result<> ValidateStorage(std::string_view subject, const proto::RenditionInfo& info) {
   if (auto valid = ValidateSummary(subject, info); !valid) return valid;
   const auto is_layer_size = [&](uint64_t byte_count) { return byte_count > 0 && byte_count <= info.parity_bytes(); };
-  return CheckFields(subject, {{"parity_bytes", info.parity_bytes() > 0 && info.parity_bytes() <= info.data_bytes()},
+  const uint64_t max_parity_bytes =
+      (kMaxParityCount * info.data_bytes()) + (uint64_t{kQTrailerLength} * info.unit_count());
+  return CheckFields(subject, {{"parity_bytes", info.parity_bytes() > 0 && info.parity_bytes() <= max_parity_bytes},
                                {"mirror_layer_bytes", std::ranges::all_of(info.mirror_layer_bytes(), is_layer_size)},
                                {"partial_saving", info.partial_saving() >= 0 && info.partial_saving() <= 1},
                                {"max_unit_length", info.max_unit_length() <= kMaxUnitLength},

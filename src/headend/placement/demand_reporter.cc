@@ -44,8 +44,8 @@ bool DemandReporter::IsRequested(const proto::TitleRecord& title) const {
          requested_ids_.contains(title.title_id());
 }
 
-void DemandReporter::AddGroup(proto::GroupDemand demand, ErasureScheme scheme, proto::DemandReport& report) const {
-  const std::vector<double> costs = cost_model_.GetLevelCosts(scheme);
+void DemandReporter::AddGroup(proto::GroupDemand demand, GroupLayout layout, proto::DemandReport& report) const {
+  const std::vector<double> costs = cost_model_.GetLevelCosts(layout);
   google::protobuf::RepeatedPtrField<proto::ReplicaDemand> entries;
   entries.Swap(demand.mutable_replicas());
   std::vector<IndexedReplica> replicas;  // One for each entry.

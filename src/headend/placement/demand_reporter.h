@@ -23,7 +23,7 @@ class DemandReporter {
 
   // Returns whether each owner's report has all of the demand for `title`.
   [[nodiscard]] bool IsRequested(const proto::TitleRecord& title) const;
-  void AddGroup(proto::GroupDemand demand, ErasureScheme scheme, proto::DemandReport& report) const;
+  void AddGroup(proto::GroupDemand demand, GroupLayout layout, proto::DemandReport& report) const;
 
  private:
   const proto::GetDemandRequest& request_;

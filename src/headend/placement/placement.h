@@ -20,7 +20,7 @@ struct GroupSpace {
   bool is_draining = false;
   // Why the group accepts no ingests or moves, such as "slot 5 is down"; empty if it does.
   std::string refusal_cause;
-  // Copies for demand and mirror layers also go to a group with one faulty slot, whose rebuild completes them.
+  // Copies for demand and mirror layers also go to a group with tolerated faults, whose rebuilds complete them.
   bool accepts_copies = false;
   uint64_t total_bytes = 0;
   // Both count the writes in progress as complete.

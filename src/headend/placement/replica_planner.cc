@@ -104,7 +104,7 @@ proto::DemandReport ReplicaPlanner::ReportDemand(const proto::GetDemandRequest& 
   proto::DemandReport report;
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (auto demand = context_.demand.GetGroupDemand(index)) {
-      reporter.AddGroup(std::move(*demand), GetErasureScheme(group.config), report);
+      reporter.AddGroup(std::move(*demand), GetGroupLayout(group.config), report);
     }
   }
   return report;

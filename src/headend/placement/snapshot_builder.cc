@@ -26,7 +26,7 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     group.writable_bytes = space.accepts_copies ? space.free_bytes : 0;
     group.total_bytes = space.is_readable ? space.total_bytes : 0;
     group.unused_bytes = space.free_bytes + index.GetGroupContents(group_index).reclaiming_bytes;
-    group.level_costs = cost_model.GetLevelCosts(space.scheme);
+    group.level_costs = cost_model.GetLevelCosts(GetGroupLayout(groups.at(group_index).config));
   }
   // The copies that operators have asked for are outside the budget.
   snapshot_.stored_bytes -= std::min(snapshot_.stored_bytes, index.totals().prepared_copy_bytes);
