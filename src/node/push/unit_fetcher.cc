@@ -5,10 +5,13 @@
 namespace stripecast {
 namespace {
 
-// A reconstruction joins the fetch from a peer after this time, but not while the unit has more than kMaxPeerSlack: a
-// busy peer serves the earlier deadlines first.
-constexpr Duration kMinPeerTimeout = 400ms;
+constexpr Duration kProgressCheckInterval = 300ms;
+// A busy node serves the earlier deadlines first, so a unit with more slack than this is not late. Nodes keep the first
+// for all scheduled units. The second leaves time for a chain and its own bypass.
+constexpr Duration kMaxHopSlack = 1500ms;
 constexpr Duration kMaxPeerSlack = 2500ms;
+// The first hop that answers may only be busy.
+constexpr int kMaxBypassCount = 2;
 
 }  // namespace
 
@@ -27,9 +30,8 @@ UnitFetcher::UnitFetcher(const DeliveryContext& context, Source source, const Pr
 void UnitFetcher::SetPriorities(const Priorities& priorities) {
   priorities_ = priorities;
   context_.data_path.disk_scheduler().SetPriority(read_id_, priorities.read);
-  for (const auto& request : {peer_request_, chain_request_}) {
-    if (request) context_.data_path.chain_executor().SetPriority(*request, priorities.chain);
-  }
+  for (const ChainExecutor::RequestId chain : chains_)
+    context_.data_path.chain_executor().SetPriority(chain, priorities.chain);
 }
 
 bool UnitFetcher::IsLost() const { return context_.store.IsLost(source_.replica->id, PieceId::ForUnit(source_.unit)); }
@@ -44,20 +46,11 @@ void UnitFetcher::ReadLocally() {
 }
 
 void UnitFetcher::FetchFromPeer() {
-  if (TakeKeptUnit({})) return;
-  peer_request_ = StartChain({{PieceId::ForUnit(source_.unit)}}, [this](ChainExecutor::Outcome outcome) {
-    peer_request_.reset();
-    peer_timer_.reset();
-    if (!TryFinishChain(outcome, {}) && !chain_request_) Reconstruct();
-  });
-  EventLoop& loop = context_.node.runtime.loop;
-  peer_timer_ = loop.CreateTimer([this] { Reconstruct(); });
-  const bool has_deadline = priorities_.chain.work_class == WorkClass::kScheduled;
-  peer_timer_->StartAt(
-      std::max(loop.Now() + kMinPeerTimeout, has_deadline ? priorities_.chain.deadline - kMaxPeerSlack : loop.Now()));
+  awaits_peer_ = true;
+  StartChain({{PieceId::ForUnit(source_.unit)}}, {});
 }
 
-void UnitFetcher::Reconstruct() {
+bool UnitFetcher::TryReconstruct(SlotMask distrusted_slots, bool is_bypass) {
   const ReplicaLayout& replica = *source_.replica;
   UnitReconstruction plan;
   const auto plan_chain = [&](SlotMask avoided_slots) {
@@ -66,58 +59,94 @@ void UnitFetcher::Reconstruct() {
     return GetInputSlots(replica.map, plan.terms);
   };
   // This node is the last hop in any case.
-  const SlotMask own_slot = GetSlotBit(replica.key.slot);
-  const SlotMask suspected_slots = context_.membership.GetSuspectedSlots() & ~own_slot;
-  if (!input_selector_.PlanAttempt(source_.avoided_slots & ~own_slot, suspected_slots, plan_chain)) {
-    if (!peer_request_) Finish(std::unexpected(input_selector_.error()), {});
-    return;
-  }
-
-  const PrefixWeights weights{.prefix_length = plan.prefix_coefficient == 0 ? 0 : source_.prefix_length,
-                              .q_prefix_length = plan.q_prefix_coefficient == 0 ? 0 : source_.q_prefix_length,
-                              .prefix_coefficient = plan.prefix_coefficient,
-                              .q_prefix_coefficient = plan.q_prefix_coefficient};
-  if (TakeKeptUnit(weights)) return;
-  chain_request_ = StartChain(std::move(plan.terms), [this, weights](ChainExecutor::Outcome outcome) {
-    chain_request_.reset();
-    if (TryFinishChain(outcome, weights)) return;
-    // Mirror layers only save traffic: the stripe itself may still be whole.
-    if (outcome.data.error().code == ErrorCode::kDataLoss && source_.mirror_level > 0) {
-      source_.mirror_level = 0;
-    } else {
-      input_selector_.RecordFailure(outcome.data.error(), outcome.faulty_slots);
-    }
-    Reconstruct();
-  });
-}
-
-bool UnitFetcher::TakeKeptUnit(const PrefixWeights& weights) {
-  const Buffer kept = context_.reconstructions.FindUnit({source_.replica->id, source_.unit, weights});
-  if (kept.empty()) return false;
-  context_.node.runtime.loop.Post(lifetime_.Bind([this, kept, weights] { Finish(kept, weights); }));
+  const SlotMask suspected_slots = context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica.key.slot);
+  if (!input_selector_.PlanAttempt(distrusted_slots, suspected_slots, plan_chain)) return false;
+  if (is_bypass && (GetInputSlots(replica.map, plan.terms) & distrusted_slots) != 0) return false;
+  awaits_peer_ = false;
+  StartChain(std::move(plan.terms), {.prefix_length = plan.prefix_coefficient == 0 ? 0 : source_.prefix_length,
+                                     .q_prefix_length = plan.q_prefix_coefficient == 0 ? 0 : source_.q_prefix_length,
+                                     .prefix_coefficient = plan.prefix_coefficient,
+                                     .q_prefix_coefficient = plan.q_prefix_coefficient});
   return true;
 }
 
-ChainExecutor::RequestId UnitFetcher::StartChain(std::vector<Term> terms, Callback<ChainExecutor::Outcome> done) {
-  return context_.data_path.chain_executor().ComputeSum({.replica = source_.replica,
-                                                         .terms = std::move(terms),
-                                                         .length = source_.replica->manifest.unit_lengths[source_.unit],
-                                                         .priority = priorities_.chain,
-                                                         .first_unplayed_unit = source_.unit + 1,
-                                                         .is_collector = source_.is_collector},
-                                                        lifetime_.Bind(std::move(done)));
+void UnitFetcher::Reconstruct() {
+  const SlotMask avoided_slots = source_.avoided_slots & ~GetSlotBit(source_.replica->key.slot);
+  if (!TryReconstruct(avoided_slots, /*is_bypass=*/false) && chains_.empty())
+    Finish(std::unexpected(input_selector_.error()), {});
 }
 
-bool UnitFetcher::TryFinishChain(ChainExecutor::Outcome& outcome, const PrefixWeights& weights) {
+void UnitFetcher::StartChain(std::vector<Term> terms, const PrefixWeights& weights) {
+  const ReplicaLayout& replica = *source_.replica;
+  if (const Buffer kept = context_.reconstructions.FindUnit({replica.id, source_.unit, weights}); !kept.empty())
+    return context_.node.runtime.loop.Post(lifetime_.Bind([this, kept, weights] { Finish(kept, weights); }));
+  const auto chain = chains_.emplace(chains_.end());
+  *chain = context_.data_path.chain_executor().ComputeSum(
+      {.replica = source_.replica,
+       .terms = std::move(terms),
+       .length = replica.manifest.unit_lengths[source_.unit],
+       .priority = priorities_.chain,
+       .first_unplayed_unit = source_.unit + 1,
+       .is_collector = source_.is_collector},
+      lifetime_.Bind([this, chain, weights](ChainExecutor::Outcome outcome) {
+        chains_.erase(chain);
+        HandleOutcome(std::move(outcome), weights);
+      }));
+  WatchChain();
+}
+
+void UnitFetcher::HandleOutcome(ChainExecutor::Outcome outcome, const PrefixWeights& weights) {
+  const ReplicaLayout& replica = *source_.replica;
   // A viewer that removes a prefix verifies the unit itself.
   if (outcome.data && weights == PrefixWeights() &&
-      outcome.data->checksum != source_.replica->manifest.unit_checksums[source_.unit]) {
+      outcome.data->checksum != replica.manifest.unit_checksums[source_.unit]) {
     outcome.data = MakeError(ErrorCode::kUnavailable, "unit {} was reconstructed with a wrong checksum", source_.unit);
   }
-  if (!outcome.data) return false;
-  context_.reconstructions.OfferUnit({source_.replica->id, source_.unit, weights}, outcome.data->buffer);
-  Finish(outcome.data->buffer, weights);
-  return true;
+  if (outcome.data) {
+    context_.reconstructions.OfferUnit({replica.id, source_.unit, weights}, outcome.data->buffer);
+    return Finish(outcome.data->buffer, weights);
+  }
+  if (!chains_.empty()) return;
+  if (awaits_peer_) return Reconstruct();
+  // Mirror layers only save traffic: the stripe itself may still be whole.
+  if (outcome.data.error().code == ErrorCode::kDataLoss && source_.mirror_level > 0) {
+    source_.mirror_level = 0;
+  } else {
+    input_selector_.RecordFailure(outcome.data.error(), outcome.faulty_slots);
+  }
+  Reconstruct();
+}
+
+void UnitFetcher::WatchChain() {
+  if (!awaits_peer_ && (!source_.replica->map.scheme.HasQParity() || bypass_count_ == kMaxBypassCount)) return;
+  if (!progress_timer_) progress_timer_ = context_.node.runtime.loop.CreateTimer([this] { CheckProgress(); });
+  progress_timer_->StartAfter(kProgressCheckInterval);
+}
+
+void UnitFetcher::CheckProgress() {
+  if (chains_.empty()) return;
+  WatchChain();
+  const bool has_deadline = priorities_.read.work_class == WorkClass::kScheduled;
+  const Duration slack = priorities_.read.deadline - context_.node.runtime.loop.Now();
+  if (awaits_peer_) {
+    if (!has_deadline || slack < kMaxPeerSlack) Reconstruct();
+    return;
+  }
+  // A second chain would only add to the load of a group that is late, or whose parities are both in use.
+  const StripeMap& map = source_.replica->map;
+  const SlotMask faulty_slots =
+      context_.membership.GetSuspectedSlots() | GetSlotBit(map.GetSlot(PieceId::ForUnit(source_.unit)));
+  if (!has_deadline || slack > kMaxHopSlack || bypass_count_ == kMaxBypassCount ||
+      context_.load_monitor.group_load().is_late || map.scheme.CountTolerableFaults(faulty_slots) == 0) {
+    return;
+  }
+  context_.data_path.chain_executor().FindLateHop(chains_.back(),
+                                                  lifetime_.Bind([this](SlotIndex slot) { BypassSlot(slot); }));
+}
+
+void UnitFetcher::BypassSlot(SlotIndex slot) {
+  ++bypass_count_;
+  TryReconstruct(GetSlotBit(slot), /*is_bypass=*/true);
 }
 
 void UnitFetcher::Finish(Result<Buffer> data, const PrefixWeights& weights) {
@@ -129,11 +158,10 @@ void UnitFetcher::Finish(Result<Buffer> data, const PrefixWeights& weights) {
 
 void UnitFetcher::Cancel() {
   lifetime_.Reset();
-  if (peer_timer_) peer_timer_->Cancel();
+  if (progress_timer_) progress_timer_->Cancel();
   if (read_id_ != 0) context_.data_path.disk_scheduler().Cancel(std::exchange(read_id_, 0));
-  for (auto* request : {&peer_request_, &chain_request_}) {
-    if (*request) context_.data_path.chain_executor().CancelRequest(*std::exchange(*request, std::nullopt));
-  }
+  for (const ChainExecutor::RequestId chain : std::exchange(chains_, {}))
+    context_.data_path.chain_executor().CancelRequest(chain);
 }
 
 }  // namespace stripecast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <list>
 
 #include "node/push/delivery_context.h"
 #include "node/reconstruction/input_selector.h"
@@ -9,7 +9,8 @@
 namespace stripecast {
 
 // Brings one stored unit into this node's memory, verified: from its disk, from the peer that stores it, or through a
-// chain. A unit that cannot be read is reconstructed instead, and so is one whose peer is late. Destruction cancels the
+// chain. A unit that cannot be read is reconstructed instead. If a peer or a hop holds up a unit that is about to be
+// due, a second chain bypasses it as far as the parities allow, and the first result counts. Destruction cancels the
 // work. Not thread-safe.
 class UnitFetcher {
  public:
@@ -47,12 +48,17 @@ class UnitFetcher {
  private:
   void ReadLocally();
   void FetchFromPeer();
+  // Starts a chain without the slots that have failed, and if possible without `distrusted_slots` and the suspected
+  // ones. With `is_bypass`, only a chain without `distrusted_slots` is started. Returns whether one was.
+  bool TryReconstruct(SlotMask distrusted_slots, bool is_bypass);
   void Reconstruct();
-  // Returns whether the cache has the result, with which the fetcher then finishes.
-  bool TakeKeptUnit(const PrefixWeights& weights);
-  ChainExecutor::RequestId StartChain(std::vector<Term> terms, Callback<ChainExecutor::Outcome> done);
-  // Finishes if `outcome` is correct. Otherwise it returns false, and `outcome` has an error.
-  bool TryFinishChain(ChainExecutor::Outcome& outcome, const PrefixWeights& weights);
+  // Finishes with the cache's result if it has one.
+  void StartChain(std::vector<Term> terms, const PrefixWeights& weights);
+  void HandleOutcome(ChainExecutor::Outcome outcome, const PrefixWeights& weights);
+  // Starts the timer if another chain could bypass a slot of the latest.
+  void WatchChain();
+  void CheckProgress();
+  void BypassSlot(SlotIndex slot);
   void Finish(Result<Buffer> data, const PrefixWeights& weights);
   void Cancel();
 
@@ -61,9 +67,10 @@ class UnitFetcher {
   Priorities priorities_;
   Completion<> on_done_;
   DiskScheduler::OperationId read_id_ = 0;
-  std::optional<ChainExecutor::RequestId> peer_request_;
-  std::optional<ChainExecutor::RequestId> chain_request_;
-  std::unique_ptr<Timer> peer_timer_;
+  std::list<ChainExecutor::RequestId> chains_;  // Those in progress, the latest last.
+  bool awaits_peer_ = false;                    // No reconstruction has joined FetchFromPeer yet.
+  int bypass_count_ = 0;
+  std::unique_ptr<Timer> progress_timer_;
   InputSelector input_selector_;
   Buffer data_;
   PrefixWeights weights_;

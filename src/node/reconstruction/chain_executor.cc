@@ -118,6 +118,7 @@ void ChainExecutor::UpdateRequest(RequestId id, const std::optional<Priority>& p
   Hop& hop = entry->second;
   const Priority previous_priority = CombinePriorities(hop.request_priorities);
   hop.request_priorities.erase(id.index);
+  if (!priority) hop.late_hop_handlers.erase(id.index);
   if (priority) hop.request_priorities[id.index] = *priority;
   if (hop.request_priorities.empty()) {
     hop.completions.clear();
@@ -130,6 +131,36 @@ void ChainExecutor::UpdateRequest(RequestId id, const std::optional<Priority>& p
   *message.mutable_priority() = EncodePriority(combined_priority);
   SendToSlots(hop.failure_recipients, message);
   SetHopPriority(hop, message.priority());
+}
+
+void ChainExecutor::FindLateHop(RequestId id, Callback<SlotIndex> on_found) {
+  const auto entry = hops_.find(id.chain);
+  if (entry == hops_.end() || !membership_.GetSlot()) return;
+  Hop& hop = entry->second;
+  // The requests of a crowd share one query, which only its first one repeats.
+  const bool needs_query = hop.late_hop_handlers.empty() || hop.late_hop_handlers.begin()->first == id.index;
+  hop.late_hop_handlers[id.index] = std::move(on_found);
+  if (!hop.partial->HasLocalPieces()) return ReportLateHop(hop, *membership_.GetSlot());
+  proto::ChainMessage query;
+  query.set_chain_id(hop.id);
+  query.set_is_progress_query(true);
+  if (needs_query) SendToSlots(hop.failure_recipients, query);
+}
+
+void ChainExecutor::ReportLateHop(Hop& hop, SlotIndex slot) {
+  for (auto& [index, handler] : std::exchange(hop.late_hop_handlers, {}))
+    loop_.Post(lifetime_.Bind([handler = std::move(handler), slot]() mutable { handler(slot); }));
+}
+
+void ChainExecutor::AnswerProgressQuery(const proto::ChainMessage& query) {
+  const auto entry = hops_.find(query.chain_id());
+  if (entry == hops_.end() || !entry->second.transfer) return;
+  const Hop& hop = entry->second;
+  if (hop.partial->HasLocalPieces() && hop.sent_length == hop.partial->output_length()) return;
+  proto::ChainMessage answer;
+  answer.set_chain_id(hop.id);
+  answer.set_is_late(true);
+  links_.Send(query.sender_slot(), answer);
 }
 
 void ChainExecutor::SendToSlots(SlotMask slots, proto::ChainMessage& message) {
@@ -151,6 +182,12 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
   if (message.has_priority()) {
     if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
       SetHopPriority(hop->second, message.priority());
+    return;
+  }
+  if (message.is_progress_query()) return AnswerProgressQuery(message);
+  if (message.is_late()) {
+    if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
+      ReportLateHop(hop->second, message.sender_slot());
     return;
   }
   Hop& hop = GetOrCreateHop(message.chain_id());
@@ -289,7 +326,8 @@ void ChainExecutor::AdvanceHop(Hop& hop) {
 }
 
 void ChainExecutor::SendSlice(Hop& hop, size_t offset, size_t length) {
-  const bool is_last = offset + length == hop.task.length();
+  hop.sent_length = offset + length;
+  const bool is_last = hop.sent_length == hop.task.length();
   proto::ChainMessage message;
   message.set_chain_id(hop.id);
   message.mutable_slice()->set_offset(offset);

@@ -55,6 +55,8 @@ class ChainExecutor : private PeerLinks::Observer {
   void CancelRequest(RequestId id);
   // Reorders the waiting reads and transfers of all hops.
   void SetPriority(RequestId id, const Priority& priority) { UpdateRequest(id, priority); }
+  // Asks the hops which of them holds up the chain. `on_found` runs later, with the first that answers, if any does.
+  void FindLateHop(RequestId id, Callback<SlotIndex> on_found);
 
   [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
@@ -77,12 +79,14 @@ class ChainExecutor : private PeerLinks::Observer {
     SlotMask failure_recipients = 0;
     std::unique_ptr<PartialXor> partial;                // Absent until the task has arrived.
     std::optional<EgressScheduler::Transfer> transfer;  // Absent in the last hop.
+    size_t sent_length = 0;
     std::vector<DiskScheduler::OperationId> reads;
 
     ResultKey result_key;  // The rest is for the last hop only.
     Checksum output_checksum = 0;
     std::vector<Callback<Outcome>> completions;
-    std::map<size_t, Priority> request_priorities;  // By index in completions; without the cancelled ones.
+    std::map<size_t, Priority> request_priorities;            // By index in completions; without the cancelled ones.
+    std::map<size_t, Callback<SlotIndex>> late_hop_handlers;  // Likewise.
     Lifetime lifetime;
   };
 
@@ -102,6 +106,8 @@ class ChainExecutor : private PeerLinks::Observer {
   void StartHop(Hop& hop, const proto::HopTask& task);
   // Cancels the request if `priority` is absent.
   void UpdateRequest(RequestId id, const std::optional<Priority>& priority);
+  void ReportLateHop(Hop& hop, SlotIndex slot);
+  void AnswerProgressQuery(const proto::ChainMessage& query);
   void SendToSlots(SlotMask slots, proto::ChainMessage& message);
   [[nodiscard]] proto::HopPriority EncodePriority(const Priority& priority) const;
   void SetHopPriority(Hop& hop, const proto::HopPriority& priority);

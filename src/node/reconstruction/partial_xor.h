@@ -35,6 +35,8 @@ class PartialXor {
   ByteSpan Advance();
 
   [[nodiscard]] bool IsComplete() const { return output_length_ == length_; }
+  [[nodiscard]] bool HasLocalPieces() const { return missing_piece_count_ == 0; }
+  [[nodiscard]] size_t output_length() const { return output_length_; }
   // Valid up to the bytes that Advance has returned.
   [[nodiscard]] const Buffer& output() const { return output_; }
   // Returns what the checksum of the complete output must be, derived from those of the inputs.
