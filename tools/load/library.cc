@@ -62,8 +62,10 @@ TrackLayout ParseLayout(const nlohmann::json& scenario) {
   const nlohmann::json& library = scenario.at("library");
   const nlohmann::json players = scenario.at("viewers").value("players", nlohmann::json::object());
   const bool has_http_players = players.value("http_tuned", 0.0) + players.value("http_default", 0.0) > 0;
-  TrackLayout layout = {.is_mp4 = has_http_players || library.contains("ladder") || library.contains("audio_tracks"),
-                        .audio_track_count = library.value("audio_tracks", 0U)};
+  TrackLayout layout = {.is_mp4 = has_http_players || library.contains("layout") || library.contains("ladder") ||
+                                  library.contains("audio_tracks"),
+                        .audio_track_count = library.value("audio_tracks", 0U),
+                        .is_interleaved = library.value("layout", "interleaved") == "interleaved"};
   for (const double share : library.value("ladder", std::vector<double>())) layout.rendition_shares.push_back(share);
   std::ranges::sort(layout.rendition_shares, std::greater());
   return layout;

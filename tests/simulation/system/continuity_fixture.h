@@ -31,13 +31,16 @@ class ContinuityFixture : public testing::Test {
       : world_(seed), cluster_(world_, plan) {}
 
   void SaveTitle(const std::vector<size_t>& unit_lengths, Duration unit_duration, const std::string& name = "film") {
-    world_.RunFor(5s);
     SyntheticTitle title{name};
     for (const size_t length : unit_lengths) title.units.push_back({Buffer::AllocateZeroed(length), unit_duration});
+    SaveTitle(title);
+  }
+
+  void SaveTitle(const SyntheticTitle& title) {
+    world_.RunFor(5s);
     const auto headends = cluster_.CreateClient(ingest_process_);
     const auto client = TitleClient::Create(ingest_process_.runtime(), *headends, cluster_.token());
-    ASSERT_TRUE(world_.Await<IngestResult>(
-        [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+    ASSERT_TRUE(world_.Await<IngestResult>([&](auto done) { client->IngestTitle(title.MakeIngestRequest(), done); }));
   }
 
   // The downlink carries `bytes_per_second` of payload, after a burst of `burst_length` bytes.

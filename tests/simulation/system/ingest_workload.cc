@@ -28,16 +28,16 @@ IngestWorkload::IngestWorkload(SimulatedCluster& cluster)
 
 void IngestWorkload::StartIngest(std::optional<Duration> crash_delay) {
   const std::string name = fmt::format("title-{}", titles_.size());
-  const SyntheticTitle& title = titles_[name] = SyntheticTitle::Generate(name, world_.random());
-  spdlog::info("ingesting {} with {} units", name, title.units.size());
+  SyntheticTitle& title = titles_[name] = SyntheticTitle::Generate(name, world_.random());
+  if (world_.random().DrawBoolean(0.4)) title.AddAudioTrack(world_.random().DrawBoolean(), world_.random());
+  spdlog::info("ingesting {} with {} units, and {} of audio", name, title.units.size(), title.audio_units.size());
   TitleClient& client = *writers_.try_emplace(name, cluster_, "ingest").first->second.titles;
   unfinished_names_.insert(name);
-  client.IngestTitle({name, {[&title] { return title.CreateSource(); }}},
-                     [this, &title](const Result<IngestResult>& result) {
-                       spdlog::info("{}: {}", title.name, result ? "saved" : result.error().message);
-                       if (result) saved_titles_.push_back(&title);
-                       unfinished_names_.erase(title.name);
-                     });
+  client.IngestTitle(title.MakeIngestRequest(), [this, &title](const Result<IngestResult>& result) {
+    spdlog::info("{}: {}", title.name, result ? "saved" : result.error().message);
+    if (result) saved_titles_.push_back(&title);
+    unfinished_names_.erase(title.name);
+  });
   if (!crash_delay) return;
   world_.Schedule(*crash_delay, [this, name] {
     writers_.at(name).process.Kill();

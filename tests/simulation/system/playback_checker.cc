@@ -34,6 +34,7 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
   position_ = unit;
   resume_units_.insert(unit);
   play_time_.reset();
+  is_first_unit_ = true;
   hedges_.clear();
   wait_time_ = {};
   schedule_change_time_ = loop_.Now();
@@ -54,7 +55,7 @@ void PlaybackChecker::OnUnitReceived(const ReceivedUnit& unit) {
 }
 
 void PlaybackChecker::OnUnitPlaying(const ReceivedUnit& unit) {
-  CheckInvariant(std::ranges::equal(unit.data.span(), title_.units.at(unit.index).data.span()),
+  CheckInvariant(AsText(unit.data.span()) == title_.GetPlayedUnit(unit.index, std::exchange(is_first_unit_, false)),
                  "Integrity: unit {} has wrong bytes", unit.index);
   if (unit.is_pre_roll) return;
   spdlog::debug("playing unit {} for {} s", unit.index, ToSeconds(title_.units[unit.index].duration));
@@ -99,15 +100,16 @@ void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
   // A connection that an earlier fault has broken may be noticed only now. That is a second fault, which ends a
   // hold-down.
   const TimePoint last_check_time = previous == exclusion_times_.end() ? start_time_ : previous->second;
-  if (last_return_.second == loop_.Now() && get_healthy_duration_(slot) < loop_.Now() - last_check_time) {
-    exclusion_times_.erase(last_return_.first);
+  for (const auto& [returned_slot, time] : return_times_) {
+    if (time == loop_.Now() && get_healthy_duration_(slot) < loop_.Now() - last_check_time)
+      exclusion_times_.erase(returned_slot);
   }
   exclusion_times_[slot] = loop_.Now();
 }
 
 void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
   spdlog::info("slot {} returned", slot);
-  last_return_ = {slot, loop_.Now()};
+  return_times_[slot] = loop_.Now();
   schedule_change_time_ = loop_.Now();
 }
 

@@ -63,8 +63,9 @@ class PlaybackChecker final : public ViewerObserver {
   std::set<UnitIndex> resume_units_;
   std::map<UnitIndex, Hedges> hedges_;  // Since the last seek.
   std::map<SlotIndex, TimePoint> exclusion_times_;
-  std::pair<SlotIndex, TimePoint> last_return_;
+  std::map<SlotIndex, TimePoint> return_times_;
   TimePoint schedule_change_time_;
+  bool is_first_unit_ = true;  // Since the last seek.
   bool is_paused_ = false;
   std::optional<TimePoint> pause_time_;  // Of the last pause.
   bool is_clock_stopped_ = false;

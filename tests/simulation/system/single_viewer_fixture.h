@@ -13,7 +13,10 @@ namespace stripecast {
 
 struct EventCounter final : ViewerObserver {
   void OnUnitReceived(const ReceivedUnit& /*unit*/) override { ++received_count; }
-  void OnUnitPlaying(const ReceivedUnit& /*unit*/) override { ++played_count; }
+  void OnUnitPlaying(const ReceivedUnit& unit) override {
+    ++played_count;
+    if (check_unit) check_unit(unit);
+  }
   void OnStall(UnitIndex /*unit*/) override { ++stall_count; }
   void OnSlotExcluded(SlotIndex /*slot*/, std::string_view reason) override { exclusion_reasons.emplace_back(reason); }
   void OnUnitHedged(UnitIndex /*unit*/, SlotIndex /*late_slot*/) override { ++hedge_count; }
@@ -24,6 +27,7 @@ struct EventCounter final : ViewerObserver {
   void OnEnded() override {}
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
 
+  std::function<void(const ReceivedUnit&)> check_unit;  // Optional.
   int received_count = 0;
   int played_count = 0;
   int stall_count = 0;

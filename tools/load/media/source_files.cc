@@ -9,7 +9,8 @@
 
 namespace stripecast {
 
-SourceFiles::SourceFiles(const GeneratedTitle& title) : name_(title.GetName()) {
+SourceFiles::SourceFiles(const GeneratedTitle& title)
+    : name_(title.GetName()), is_interleaved_(title.layout.is_interleaved) {
   const TrackLayout& layout = title.layout;
   for (GeneratedTrack rendition = 0; rendition < layout.rendition_count(); ++rendition) {
     const int descriptor = memfd_create(name_.c_str(), MFD_CLOEXEC);
@@ -30,7 +31,8 @@ SourceFiles::SourceFiles(const GeneratedTitle& title) : name_(title.GetName()) {
 }
 
 IngestRequest SourceFiles::CreateIngestRequest() const {
-  const PlannedTitle title = PlanIngest(paths_, name_, TitleLayout::kInterleaved).titles.front();
+  const PlannedTitle title =
+      PlanIngest(paths_, name_, is_interleaved_ ? TitleLayout::kInterleaved : TitleLayout::kTracks).titles.front();
   GetValueOrThrow(title.validity);
   return title.MakeRequest();
 }

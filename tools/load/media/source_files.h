@@ -20,6 +20,7 @@ class SourceFiles {
 
  private:
   std::string name_;
+  bool is_interleaved_;
   std::vector<std::shared_ptr<std::FILE>> files_;
   std::vector<std::string> paths_;
   uint64_t byte_count_ = 0;
