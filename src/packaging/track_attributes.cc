@@ -37,9 +37,22 @@ std::string SanitizeName(const std::string& text) {
   return normalizer.normalize(name, status).toUTF8String(sanitized);
 }
 
+// Players list a track by its name alone.
+std::string MakeDefaultName(const proto::TrackLabel& label, size_t track_number) {
+  static const std::map<int, std::string_view> kRoleWords = {{proto::TRACK_ROLE_FORCED, "forced"},
+                                                             {proto::TRACK_ROLE_HEARING_IMPAIRED, "SDH"},
+                                                             {proto::TRACK_ROLE_VISUALLY_IMPAIRED, "description"},
+                                                             {proto::TRACK_ROLE_COMMENTARY, "commentary"}};
+  std::string name = label.language().empty() ? fmt::format("Track {}", track_number) : label.language();
+  for (const int role : label.roles()) {
+    if (kRoleWords.contains(role)) name += fmt::format(" ({})", kRoleWords.at(role));
+  }
+  return name;
+}
+
 void AppendChoice(TrackLocation location, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
   std::string name = SanitizeName(label.name());
-  if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
+  if (name.empty()) name = MakeDefaultName(label, choices.size() + 1);
   while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
   choices.push_back({.location = location,
                      .name = name,
@@ -95,8 +108,10 @@ std::string FormatCueTime(int64_t time_us) {
 std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks) {
   std::vector<TrackChoice> choices;
   for (const TrackLocation& location : tracks) {
-    AppendChoice(location, presentation.GetMedia(location.rendition).GetTrack(location.track).label(), choices);
-    std::erase(choices.back().roles, proto::TRACK_ROLE_FORCED);
+    proto::TrackLabel label = presentation.GetMedia(location.rendition).GetTrack(location.track).label();
+    auto& roles = *label.mutable_roles();
+    roles.erase(std::ranges::remove(roles, proto::TRACK_ROLE_FORCED).begin(), roles.end());
+    AppendChoice(location, label, choices);
   }
   const auto default_choice = std::ranges::max_element(choices, {}, [](const TrackChoice& choice) {
     return std::pair(choice.is_default, !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) &&

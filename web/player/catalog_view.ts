@@ -3,6 +3,8 @@ import { getElement } from "./dom.js";
 import type { WatchHistory } from "./history.js";
 
 const CARDS_PER_PAGE = 120;
+/** The player shows the duration of the longest track, which can be a few frames more than the title's. */
+const DURATION_TOLERANCE_SECONDS = 0.2;
 const NATURAL_ORDER = new Intl.Collator(undefined, { numeric: true });
 /** Letters that Unicode does not decompose into a base letter and a mark. */
 const BASE_LETTERS: Record<string, string> = { Æ: "AE", Đ: "D", Ł: "L", Ø: "O", Œ: "OE" };
@@ -90,7 +92,7 @@ export class CatalogView {
       const entry = this.history.getCurrentEntry(title);
       progress.value = entry?.positionSeconds ?? 0;
       const resumeText = entry && !entry.hasEnded ? ` · resume at ${formatTime(entry.positionSeconds)}` : "";
-      caption.textContent = formatTime(title.duration_s) + resumeText;
+      caption.textContent = formatTime(title.duration_s + DURATION_TOLERANCE_SECONDS) + resumeText;
     };
     updateProgress();
 

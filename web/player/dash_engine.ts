@@ -5,7 +5,7 @@ import { extendCompleteVideo, extendLastVideoSegments, type TimedManifest } from
 import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import {
-  applyChoice,
+  applySubtitles,
   type Choices,
   describeQualities,
   describeTrack,
@@ -22,7 +22,9 @@ const MIN_VIDEO_LEAD_SECONDS = 0.25;
 const FAST_PRUNING_INTERVAL_SECONDS = 0.2;
 
 function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
-  return describeTrack(track.labels.at(0)?.text ?? String(track.id), track.lang ?? "");
+  const hasRole = (role: string): boolean | undefined => track.roles?.some(({ value }) => value === role);
+  const item = describeTrack(track.labels.at(0)?.text ?? String(track.id), track.lang ?? "");
+  return { ...item, isDefault: hasRole("main"), isForced: hasRole("forced-subtitle") };
 }
 
 function setAutomaticQuality(player: DashModule.MediaPlayerClass, isAutomatic: boolean): void {
@@ -149,7 +151,7 @@ export const attachDash: Engine = (options) => {
     player.setTextTrack(player.getTracksFor("text").findIndex((track) => String(track.id) === label));
   };
   const initializeSubtitles = (): void => {
-    applyChoice(getMenus(player, video, qualityLock).subtitles, choices.subtitles);
+    applySubtitles(getMenus(player, video, qualityLock), choices);
     video.textTracks.addEventListener("change", selectShowingTrack, { signal });
   };
   video.addEventListener("loadeddata", initializeSubtitles, { signal });

@@ -1,5 +1,5 @@
 import type { LongGop, Playback } from "./api.js";
-import type { Choices, Menu, MenuId } from "./menus.js";
+import type { Choices, Menus } from "./menus.js";
 
 /** A library requests the next segment when it holds less than this, so segments of up to 2.25 s fit in 6 s. */
 export const BUFFER_TARGET_SECONDS = 3.75;
@@ -24,7 +24,7 @@ export interface EngineOptions {
   onError: (error: Error) => void;
 }
 
-export type MenuSource = () => Partial<Record<MenuId, Menu>>;
+export type MenuSource = () => Menus;
 
 /** Attaches a streaming library to the video element. The result may be called once the video has its metadata. */
 export type Engine = (options: EngineOptions) => MenuSource;

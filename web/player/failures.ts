@@ -23,6 +23,8 @@ export function describeFailure(error: unknown): string {
   if (error instanceof DamagedMediaError) return "This part of it is damaged. Skip ahead, and tell your provider.";
   if (error instanceof SupersededError) return RESUMED_ELSEWHERE;
   if (error instanceof HttpError && error.code === "resource_exhausted") {
+    if (error.message.includes("the URL already has"))
+      return "This link is playing on too many devices. Stop one, and keep this page open: it tries again by itself.";
     return "The service is full. Keep this page open: it tries again by itself.";
   }
   if (!(error instanceof HttpError) || isTransient(error)) {

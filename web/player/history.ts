@@ -21,6 +21,8 @@ export interface HistoryEntry {
 /** The streams that an account has played in this browser, by title. */
 export class WatchHistory {
   onChange?: (title: string) => void;
+  /** Entries that the browser has not stored, because site storage is blocked or full. They last as long as the page. */
+  private readonly unstoredEntries = new Map<string, HistoryEntry>();
 
   constructor(private readonly account: string) {
     // The event reports the changes of other tabs.
@@ -36,7 +38,14 @@ export class WatchHistory {
   }
 
   getEntry(title: string): HistoryEntry | null {
-    return JSON.parse(localStorage.getItem(this.getKey(title)) ?? "null") as HistoryEntry | null;
+    try {
+      return (
+        this.unstoredEntries.get(title) ??
+        (JSON.parse(localStorage.getItem(this.getKey(title)) ?? "null") as HistoryEntry | null)
+      );
+    } catch {
+      return null;
+    }
   }
 
   /** Returns the stored position, unless the viewer went back later and no report of that reached the cluster. */
@@ -51,7 +60,12 @@ export class WatchHistory {
   }
 
   setEntry(title: string, entry: HistoryEntry): void {
-    localStorage.setItem(this.getKey(title), JSON.stringify(entry));
+    try {
+      localStorage.setItem(this.getKey(title), JSON.stringify(entry));
+      this.unstoredEntries.delete(title);
+    } catch {
+      this.unstoredEntries.set(title, structuredClone(entry));
+    }
     this.onChange?.(title);
   }
 

@@ -1,9 +1,9 @@
-import type HlsClass from "hls.js";
+import type { default as HlsClass, MediaPlaylist } from "hls.js";
 import { createHlsLoader } from "../loader/index.js";
 import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
 import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
-import { applyChoice, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
+import { applyChoice, applySubtitles, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
 import { QualityLock } from "./quality_lock.js";
 
 declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
@@ -12,14 +12,18 @@ declare const Hls: typeof HlsClass; // index.html loads the library as a classic
 const MAX_SEGMENT_MISALIGNMENT_SECONDS = 0.1;
 
 /** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
-function getSubtitleMenu(video: HTMLVideoElement): Menu {
+function getSubtitleMenu(video: HTMLVideoElement, playlists: MediaPlaylist[] = []): Menu {
   // hls.js adds track elements. Any other track is left over from dash.js, which cannot remove it.
   const allTracks = Hls.isSupported()
     ? [...video.querySelectorAll("track")].map(({ track }) => track)
     : [...video.textTracks];
   const tracks = allTracks.filter((track) => ["subtitles", "captions"].includes(track.kind));
+  const items = tracks.map((track) => {
+    const playlist = playlists.find(({ name }) => name === track.label);
+    return { ...describeTrack(track.label, track.language), isDefault: playlist?.default, isForced: playlist?.forced };
+  });
   return {
-    items: [OFF_ITEM, ...tracks.map((track) => describeTrack(track.label, track.language))],
+    items: [OFF_ITEM, ...items],
     selectedIndex: tracks.findIndex((track) => track.mode === "showing") + 1,
     selectItem: (index) => {
       for (const track of tracks) track.mode = track === tracks[index - 1] ? "showing" : "disabled";
@@ -28,8 +32,9 @@ function getSubtitleMenu(video: HTMLVideoElement): Menu {
 }
 
 /** For browsers without Media Source Extensions, such as Safari on older iPhones. */
-const attachNativeHls: Engine = ({ video, playback, startSeconds, signal }) => {
+const attachNativeHls: Engine = ({ video, playback, startSeconds, choices, signal }) => {
   video.src = `${playback.hlsUrl}#t=${String(startSeconds)}`;
+  video.addEventListener("loadeddata", () => applyChoice(getSubtitleMenu(video), choices.subtitles), { signal });
   signal.addEventListener("abort", () => {
     video.removeAttribute("src");
     video.load();
@@ -44,7 +49,7 @@ function getMenus(hls: HlsClass, { video }: EngineOptions, qualityLock: QualityL
       selectedIndex: hls.audioTrack,
       selectItem: (index) => (hls.nextAudioTrack = index),
     },
-    subtitles: getSubtitleMenu(video),
+    subtitles: getSubtitleMenu(video, hls.subtitleTracks),
     quality: {
       items: describeQualities(hls.levels, qualityLock.isAutomatic() ? video.videoHeight : 0),
       selectedIndex: qualityLock.isAutomatic() ? 0 : hls.manualLevel + 1,
@@ -70,7 +75,6 @@ function flushBufferAtJumps(hls: HlsClass, { video, signal }: EngineOptions): vo
 
 export const attachHls: Engine = (options) => {
   const { video, choices, signal } = options;
-  video.addEventListener("loadeddata", () => applyChoice(getSubtitleMenu(video), choices.subtitles), { signal });
   if (!Hls.isSupported()) return attachNativeHls(options);
   const hls = new Hls({
     loader: createHlsLoader(options.playback, Hls),
@@ -85,6 +89,7 @@ export const attachHls: Engine = (options) => {
     isAutomatic: () => hls.autoLevelEnabled,
     setAutomatic: (isAutomatic) => (hls.loadLevel = isAutomatic ? -1 : hls.loadLevel),
   });
+  video.addEventListener("loadeddata", () => applySubtitles(getMenus(hls, options, qualityLock), choices), { signal });
   hls.once(Hls.Events.MANIFEST_PARSED, () => {
     applyChoice(getMenus(hls, options, qualityLock).quality, choices.quality);
     if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;

@@ -1,4 +1,4 @@
-import { listTitles, type TitlePage } from "./api.js";
+import { hasStatus, listTitles, type TitlePage } from "./api.js";
 import { CatalogView } from "./catalog_view.js";
 import { cancelDisplacedClicks } from "./double_click.js";
 import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
@@ -9,7 +9,10 @@ import { PlayerView } from "./player_view.js";
 const messageBox = new MessageBox();
 
 function showFailure(error: unknown): void {
-  messageBox.showMessage(`The catalog cannot be loaded. ${describeFailure(error)}`);
+  // Only the listing of a link for one title can get 404.
+  if (hasStatus(error, 404))
+    messageBox.showMessage("The title of this link has been removed. Ask your provider for another link.");
+  else messageBox.showMessage(`The catalog cannot be loaded. ${describeFailure(error)}`);
 }
 
 async function fetchTitlePage(after: string): Promise<TitlePage> {

@@ -9,6 +9,11 @@ export interface MenuItem {
   /** Identifies the item in every playback of the title, in HLS and DASH. */
   key: string;
   label: string;
+  languageTag?: string;
+  /** Of subtitles: they are shown unless the viewer has chosen. */
+  isDefault?: boolean;
+  /** Of subtitles: they translate only what the audio of their language does not. */
+  isForced?: boolean;
 }
 
 export interface Menu {
@@ -16,6 +21,8 @@ export interface Menu {
   selectedIndex: number;
   selectItem(index: number): void;
 }
+
+export type Menus = Partial<Record<MenuId, Menu>>;
 
 export const OFF_ITEM: MenuItem = { key: "", label: "Off" };
 
@@ -29,12 +36,12 @@ function getLanguageName(tag: string): string | undefined {
   }
 }
 
-/** The name of a track without a title starts with its language code, such as "fra" or "fra 2". */
+/** The name of a track without a title starts with its language code, such as "fra" or "fra (forced)". */
 export function describeTrack(name: string, languageTag: string): MenuItem {
   const language = getLanguageName(languageTag);
-  if (language === undefined) return { key: name, label: name };
+  if (language === undefined) return { key: name, label: name, languageTag };
   const label = name.replace(/^\S+/, (word) => (getLanguageName(word) === language ? language : word));
-  return { key: name, label: label.includes(language) ? label : `${language} (${label})` };
+  return { key: name, label: label.includes(language) ? label : `${language} (${label})`, languageTag };
 }
 
 /** The first item is automatic selection. `autoHeight` is the height that it is playing, or 0. */
@@ -53,6 +60,23 @@ export function describeQualities(levels: { height: number; bitrate: number }[],
 export function applyChoice(menu: Menu, key: string | undefined): void {
   const index = menu.items.findIndex((item) => item.key === key);
   if (index >= 0 && index !== menu.selectedIndex) menu.selectItem(index);
+}
+
+/** Returns the key of the viewer's subtitles; without a choice, of the default ones. Off shows the audio's forced ones. */
+export function resolveSubtitles({ audio, subtitles }: Menus, choices: Choices): string {
+  const audioItem = audio?.items.find((item) => item.key === choices.audio) ?? audio?.items.at(audio.selectedIndex);
+  const getLanguage = (item?: MenuItem): string | undefined => item?.languageTag?.split("-")[0] || undefined;
+  const audioLanguage = getLanguage(audioItem);
+  const suitsAudio = (item: MenuItem): boolean =>
+    audioLanguage === undefined || (getLanguage(item) ?? audioLanguage) === audioLanguage;
+  const key = choices.subtitles ?? subtitles?.items.find((item) => item.isDefault)?.key ?? OFF_ITEM.key;
+  return key === OFF_ITEM.key
+    ? (subtitles?.items.find((item) => item.isForced && suitsAudio(item)) ?? OFF_ITEM).key
+    : key;
+}
+
+export function applySubtitles(menus: Menus, choices: Choices): void {
+  if (menus.subtitles) applyChoice(menus.subtitles, resolveSubtitles(menus, choices));
 }
 
 /** Writes only what has changed, so that an open menu is not disturbed. */

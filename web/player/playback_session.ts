@@ -12,7 +12,7 @@ import {
 } from "./failures.js";
 import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
-import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
+import { applySubtitles, type Choices, MENU_IDS, type MenuId, renderMenu, resolveSubtitles } from "./menus.js";
 import { MessageBox } from "./message_box.js";
 import { findDecodeStart, runPreRoll, watchSeeks } from "./pre_roll.js";
 
@@ -96,7 +96,12 @@ export class PlaybackSession {
       if (!this.isRecovering) this.messageBox.hideMessage();
     });
     addListener(this.video, ["canplay", "timeupdate", "resize"], () => this.renderMenus());
-    addListener(this.video.textTracks, ["change"], () => this.renderMenus());
+    addListener(this.video.textTracks, ["change"], () => {
+      // The engine handles the event first.
+      setTimeout(() => {
+        if (!signal.aborted) this.adoptBrowserSubtitles();
+      });
+    });
     addListener(this.video, ["error"], () => {
       this.countDecodeFailure();
       void this.recoverFrom(this.video.error);
@@ -113,6 +118,9 @@ export class PlaybackSession {
       const select = getElement(id, HTMLSelectElement);
       addListener(select, ["change"], () => this.chooseItem(id, select.selectedIndex));
       renderMenu(id, undefined);
+    }
+    for (const id of [...MENU_IDS, "format"]) {
+      getElement(id, HTMLSelectElement).addEventListener("keydown", (event) => this.seekFromMenu(event), { signal });
     }
     const timer = setInterval(() => this.handleTick(), 1000 * REPORT_INTERVAL_SECONDS);
     signal.addEventListener("abort", () => clearInterval(timer));
@@ -189,6 +197,15 @@ export class PlaybackSession {
     event.preventDefault();
     event.stopPropagation();
     this.pendingSeekSeconds += seconds;
+  }
+
+  /** A menu keeps the focus after a choice. Up and Down choose in it, and Left and Right still seek. */
+  private seekFromMenu(event: KeyboardEvent): void {
+    const seconds = SEEK_SECONDS_BY_KEY[event.key];
+    if (seconds === undefined || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    if (this.getMenus === null) this.pendingSeekSeconds += seconds;
+    else this.video.currentTime += seconds;
   }
 
   /** The seek bar works before the engine's first frame, which an outage can delay until the viewer has left. */
@@ -279,10 +296,26 @@ export class PlaybackSession {
     // Inside a long GOP, the next segment of another rendition cannot be decoded.
     if (id === "quality" && this.playback.info.long_gops.length > 0) return this.restartEngine();
     menu.selectItem(index);
+    if (id !== "quality") applySubtitles(this.getMenus(), this.choices);
     const { buffered } = this.video;
     if (id !== "subtitles" && buffered.length > 0) {
       this.outdatedUntilSeconds = buffered.end(buffered.length - 1) + MAX_SEGMENT_SECONDS;
     }
+  }
+
+  /** The viewer can also choose subtitles in the element's own menu. */
+  private adoptBrowserSubtitles(): void {
+    this.renderMenus();
+    const menu = this.renderedMenus.subtitles;
+    if (this.getMenus === null || menu === undefined) return;
+    const expectedKey = resolveSubtitles(this.renderedMenus, this.choices);
+    // Embedded captions are listed only once they have occurred.
+    const isListed = menu.items.some(({ key }) => key === expectedKey);
+    const { key, isForced } = menu.items[menu.selectedIndex];
+    if (key === expectedKey || (!isListed && menu.selectedIndex === 0)) return;
+    if (isForced && !this.choices.subtitles) return; // dash.js selects these by itself.
+    this.choices.subtitles = key;
+    this.saveEntry();
   }
 
   private renderMenus(): void {

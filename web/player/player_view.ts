@@ -5,11 +5,14 @@ import type { WatchHistory } from "./history.js";
 import { MessageBox } from "./message_box.js";
 import { PlaybackSession } from "./playback_session.js";
 
+const SLOW_START_MS = 2000;
+
 /** Starts the title that the viewer has selected last. The current title plays on until that one is admitted. */
 export class PlayerView {
   private readonly messageBox = new MessageBox();
   private session: PlaybackSession | null = null;
   private selectedTitle: string | null = null;
+  private slowStartTimer?: number;
   /** Each title has at most one request in flight, because a second resume of a stream would supersede the first. */
   private readonly startingTitles = new Set<string>();
 
@@ -24,6 +27,11 @@ export class PlayerView {
       return;
     }
     this.selectedTitle = title;
+    this.slowStartTimer = setTimeout(() => {
+      this.messageBox.showMessage(`“${title}” is starting. The service is slow to answer.`, {
+        Cancel: () => this.clearSelection(),
+      });
+    }, SLOW_START_MS);
     if (this.startingTitles.has(title)) return;
     this.startingTitles.add(title);
     void this.startTitle(title).finally(() => this.startingTitles.delete(title));
@@ -31,6 +39,7 @@ export class PlayerView {
 
   private clearSelection(): void {
     this.selectedTitle = null;
+    clearTimeout(this.slowStartTimer);
     this.messageBox.hideMessage();
   }
 
@@ -43,6 +52,7 @@ export class PlayerView {
         else reportPosition(playback, playback.positionSeconds, "stopped").catch(() => undefined);
       } catch (error) {
         if (title !== this.selectedTitle) return;
+        clearTimeout(this.slowStartTimer);
         this.showFailure(`“${title}” cannot start.`, title, error);
         if (isTransient(error)) await waitBeforeRetry(error);
         else this.selectedTitle = null;
