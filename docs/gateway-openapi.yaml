@@ -9,7 +9,9 @@ paths:
   /links/{token}/titles:
     parameters:
       - &token {name: token, in: path, required: true, schema: {type: string}}
-      - {name: after, in: query, schema: {type: string}, description: The last name of the previous page.}
+      - {name: after, in: query, schema: {type: string}, description: The `next_after` of the previous page.}
+      - {name: search, in: query, schema: {type: string}, description: As for `GET /v1/titles`. A link for one title ignores it.}
+      - {name: order, in: query, schema: {enum: [natural]}, description: Likewise.}
     get:
       summary: List up to 200 of the titles that the link permits
       responses:
@@ -22,6 +24,7 @@ paths:
                 properties:
                   account: {type: string}
                   has_more: {type: boolean}
+                  next_after: {type: string, description: "Without `search`, the last name of a page that has more."}
                   titles:
                     type: array
                     items:

@@ -418,12 +418,23 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/titles:
     get:
-      summary: List titles in the byte order of their names
+      summary: List or search titles, by default in the byte order of their names
       parameters:
         - {name: after, in: query, description: The `next_after` of the previous page., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: prepared, in: query, schema: {type: boolean}, description: Only titles that are prepared for an audience.}
         - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
+        - name: search
+          in: query
+          schema: {type: string}
+          description: >-
+            Only names that contain this text, whatever their case and accents, in natural order. One request examines
+            100,000 names, so a page may be short or empty and still have a `next_after`.
+        - {name: order, in: query, schema: {enum: [natural]}, description: "By Unicode's collation, with numbers by value."}
+        - name: brief
+          in: query
+          schema: {type: boolean}
+          description: Each title has only `name`, `version`, `first_version` and its first rendition's `duration_us`.
       security: [{backend: []}, {ingest: []}]
       responses:
         "200":
@@ -463,7 +474,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Preparation"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
-      summary: Make and keep the copies and mirror layers that an audience needs
+      summary: Make and keep the copies and mirror layers for an audience or for redundancy
       parameters: [{$ref: "#/components/parameters/Command"}]
       description: It returns before they are complete. If the audience does not fit, the cluster builds all that helps.
       requestBody:
@@ -472,8 +483,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [viewers]
-              properties: {viewers: {type: integer, minimum: 1, maximum: 10000000}}
+              minProperties: 1
+              description: An omitted field keeps its value.
+              properties:
+                viewers: {type: integer, minimum: 1, maximum: 10000000}
+                replicas: {type: integer, minimum: 1, maximum: 1000, description: The least number of groups with a copy.}
       responses:
         "200":
           description: The preparation.
@@ -513,6 +527,49 @@ paths:
       security: [{ingest: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/ingests/{ingest_id}/replicas:
+    parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
+    post:
+      summary: Give an ingest of tracks more replicas
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {replica_count: {type: integer, maximum: 512, description: The number that it has afterwards.}}
+      responses:
+        "200":
+          description: The grant with all replicas, the new ones last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestGrant"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/track-removals:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    post:
+      summary: Remove tracks from a title; its admitted viewers keep them
+      description: Fails with `failed_precondition` if another request has changed the title since the base.
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [base_version, base_track_revision, track_ids]
+              properties:
+                base_version: {type: integer}
+                base_track_revision: {type: integer}
+                track_ids: {type: array, items: {type: string}}
+                renditions:
+                  type: array
+                  items: {$ref: "#/components/schemas/Rendition"}
+                  description: All renditions afterwards. Required if one that stays exports a removed track.
+      responses:
+        "200":
+          description: The version, also for a repeated call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/titles/{name}/ingests/{ingest_id}/publish:
     parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
@@ -647,6 +704,21 @@ components:
         partial_saving: {type: number}
         peak_stripe_bits_per_second: {type: number}
         stripe_bits_per_second_deviation: {type: number}
+        export_tracks:
+          type: array
+          items: {type: integer}
+          description: For a title with tracks, the indexes in `tracks` of those that this rendition exports, the video first.
+    Track:
+      type: object
+      properties:
+        track_id: {type: string, description: The first 16 digits of the `manifest_sha256` in `storage`.}
+        kind: {enum: [video, audio, subtitles, thumbnails]}
+        storage: {oneOf: [{$ref: "#/components/schemas/Rendition"}, {type: "null"}]}
+        language: {type: string}
+        name: {type: string}
+        is_default: {type: boolean}
+        boundary_hash: {type: string, description: Equal for tracks whose units start at the same times.}
+        height: {type: integer}
     Title:
       type: object
       properties:
@@ -655,6 +727,18 @@ components:
         first_version: {type: integer, description: Earlier versions are of a deleted film with the same name. 0 if unknown.}
         name: {type: string}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
+        tracks:
+          type: array
+          items: {$ref: "#/components/schemas/Track"}
+          description: All that the version has had, removed ones too. Empty if the version is interleaved.
+        track_revisions:
+          type: array
+          description: The last one is current.
+          items:
+            type: object
+            properties:
+              revision: {type: integer}
+              tracks: {type: array, items: {type: integer}, description: Indexes in `tracks`.}
     TitlePage:
       type: object
       properties:
@@ -675,6 +759,8 @@ components:
         seed: {type: string}
         mirror_level: {type: integer}
         has_compact_layers: {type: boolean}
+        track: {type: [integer, "null"], description: "An index in the title's `tracks`, which replaces `rendition`."}
+        parity_count: {type: integer, description: 0 means 1.}
     SlotAssignment:
       type: object
       properties:
@@ -730,12 +816,14 @@ components:
       type: object
       properties:
         name: {type: string}
-        viewers: {type: integer, description: The announced audience; 0 if the title is not prepared.}
+        viewers: {type: integer, description: The announced audience; 0 if there is none.}
+        replicas: {type: integer, description: The least number of groups with a copy; 0 if none is set.}
         fits: {type: boolean}
+        capacity_replicas: {type: integer, description: The readable groups that have a copy once no replica is pending.}
         capacity_viewers:
           type: integer
           description: The viewers that fit beside the present viewers of other titles, once no replica is pending.
-        groups: {type: array, items: {type: integer}, description: Those that have or are getting every rendition.}
+        groups: {type: array, items: {type: integer}, description: Those that have or are getting a complete copy.}
         pending_replica_count: {type: integer, description: Replicas that are being copied or mirrored.}
     TitleLocation:
       type: object
@@ -750,6 +838,13 @@ components:
         replace: {type: boolean}
         source_sha256s: {type: array, items: {type: string}}
         excluded_groups: {type: array, items: {type: integer}}
+        track_count: {type: integer, maximum: 256, description: "Unless 0, the ingest stores tracks and gets this many replicas."}
+        base_version:
+          type: integer
+          description: >-
+            Unless 0, the ingest fails with `failed_precondition` if this version, with `base_track_revision`, is not
+            current. It adds tracks to that version, or replaces it if the revision is 0.
+        base_track_revision: {type: integer}
         retried_publish:
           type: object
           description: >-
@@ -776,6 +871,8 @@ components:
           type: integer
           description: A damaged version from the same sources that other content may replace without `replace`.
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        track_replica_ids: {type: array, items: {type: string}, description: One for each track. The others are erased.}
     GroupStorage:
       type: object
       properties:

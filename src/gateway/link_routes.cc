@@ -37,16 +37,21 @@ void SendTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
     const auto send_title = [call, link](const proto::TitleLocation& location) {
       call.ReplyJson({{"account", link.account()},
                       {"titles", Json::array({DescribeTitle(location.title())})},
-                      {"has_more", false}});
+                      {"has_more", false},
+                      {"next_after", ""}});
     };
     return catalog.LocateTitle(link.title(), call.ContinueWith(send_title));
   }
   const auto send_page = [call, link](const proto::TitlePage& page) {
     Json titles = Json::array();
     for (const proto::TitleInfo& title : page.titles()) titles.push_back(DescribeTitle(title));
-    call.ReplyJson({{"account", link.account()}, {"titles", titles}, {"has_more", titles.size() == kTitlesPerPage}});
+    call.ReplyJson({{"account", link.account()},
+                    {"titles", titles},
+                    {"has_more", !page.next_after().empty()},
+                    {"next_after", page.next_after()}});
   };
-  catalog.ListTitles(call.GetParameter("after"), kTitlesPerPage, call.ContinueWith(send_page));
+  catalog.SearchTitles(call.GetParameter("search"), call.GetParameter("order"), call.GetParameter("after"),
+                       kTitlesPerPage, call.ContinueWith(send_page));
 }
 
 void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {

@@ -1,7 +1,7 @@
 stripecast_add_subdirectories(api cluster)
 stripecast_add_library(placement_policy DIRECTORIES placement/policy DEPENDS stripecast_erasure)
 stripecast_add_library(headend_catalog DIRECTORIES catalog placement recovery
-                       DEPENDS stripecast_placement_policy stripecast_headend_cluster absl::btree
+                       DEPENDS stripecast_placement_policy stripecast_headend_cluster absl::btree ICU::i18n
                        TEST_DEPENDS stripecast_simulation)
 find_package(ICU REQUIRED COMPONENTS uc)
 stripecast_add_library(headend_streams DIRECTORIES accounts admission streams

@@ -1,4 +1,3 @@
-find_package(ICU REQUIRED COMPONENTS i18n uc)
 find_package(LibXml2 REQUIRED)
 pkg_check_modules(ffmpeg REQUIRED IMPORTED_TARGET GLOBAL libavcodec libavformat libavutil libswresample)
 

@@ -11,7 +11,7 @@ import pytest
 
 from tests.compatibility.split_cluster import POSITION_S, SplitState
 from tests.compatibility.test_stored_clusters import set_wall_clock
-from tests.support.hls_client import issue_url, resume_playback
+from tests.support.hls_client import HlsClient, issue_url, resume_playback
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.title_replicas import list_replicas
@@ -41,5 +41,6 @@ def test_split_title_is_reunited(
         cluster.run("export", "film", "--rendition", rendition, "-o", path)
         assert hashlib.sha256(path.read_bytes()).hexdigest() == sha256
     client, position_s = resume_playback(cluster, issue_url(cluster, "film"), expected.stream_id)
-    assert client.renditions == [0, 1]
+    assert b"mdat" in client.fetch_body("1/0/3.m4s")
     assert POSITION_S - 2 <= position_s <= POSITION_S
+    assert HlsClient(cluster, issue_url(cluster, "film")).renditions == [0, 1]

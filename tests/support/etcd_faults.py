@@ -70,7 +70,7 @@ def restore_snapshot_data(cluster):
     )
 
 
-def wipe_etcd(cluster):
+def wipe_etcd(cluster: LocalCluster) -> None:
     cluster.kill_processes("etcd-0")
     shutil.rmtree(cluster.directory / "data/etcd-0")
     cluster.start_processes("etcd-0")

@@ -75,8 +75,11 @@ void CatalogApi::RemoveTracks(const std::string& name, const proto::RemoveTracks
           std::move(done));
 }
 
-void CatalogApi::ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done) {
-  CallApi(client_, MakePageRequest(after, fmt::format("&limit={}", limit)), std::move(done));
+void CatalogApi::SearchTitles(const std::string& text, const std::string& order, const std::string& after,
+                              uint32_t limit, Completion<proto::TitlePage> done) {
+  const std::string query = fmt::format("&limit={}&brief=true&search={}&order={}", limit, EncodeUrlComponent(text),
+                                        EncodeUrlComponent(order));
+  CallApi(client_, MakePageRequest(after, query), std::move(done));
 }
 
 void CatalogApi::ListAllTitles(Completion<std::vector<proto::TitleInfo>> done) {

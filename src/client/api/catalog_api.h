@@ -38,8 +38,10 @@ class CatalogApi {
   void RemoveTracks(const std::string& name, const proto::RemoveTracksRequest& request,
                     Completion<proto::TitleInfo> done);
 
-  // Returns at most `limit` (1 to 1000) titles whose names sort after `after`.
-  void ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done);
+  // Returns at most `limit` (1 to 1000) titles, each with only its name, its versions and its first rendition's
+  // duration. If `text` is not empty or `order` is "natural", they are the names that contain `text`, in natural order.
+  void SearchTitles(const std::string& text, const std::string& order, const std::string& after, uint32_t limit,
+                    Completion<proto::TitlePage> done);
   void ListAllTitles(Completion<std::vector<proto::TitleInfo>> done);
   // Returns the titles that have a rendition with no intact replica.
   void ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done);

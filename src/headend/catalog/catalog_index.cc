@@ -52,6 +52,9 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
     if (names->second.empty()) tombstone_names_.erase(names);
   }
 
+  if (title.current_version() != 0 && entry.title.current_version() == 0) search_.AddName(title.name());
+  if (title.current_version() == 0 && entry.title.current_version() != 0) search_.RemoveName(title.name());
+
   entry = {std::move(title), sequence};
   if (DependsOnTombstone(entry.title)) tombstone_names_[GetTombstoneGroup(entry.title)].insert(entry.title.name());
   CountBytes(entry.title, 1);
@@ -61,6 +64,8 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   prepared_names_.erase(entry.title.name());
   if (entry.title.prepared_viewer_count() != 0 && entry.title.current_version() != 0)
     prepared_names_.insert(entry.title.name());
+  all_prepared_names_.erase(entry.title.name());
+  if (IsPrepared(entry.title) && entry.title.current_version() != 0) all_prepared_names_.insert(entry.title.name());
   titles_by_id_[TitleId{entry.title.title_id()}] = &entry.title;
   unsettled_titles_.erase(TitleId{entry.title.title_id()});
   if (NeedsCopyChange(entry.title)) unsettled_titles_[TitleId{entry.title.title_id()}] = &entry.title;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "headend/catalog/title_record.h"
+#include "headend/catalog/title_search.h"
 
 namespace stripecast {
 
@@ -61,6 +62,8 @@ class CatalogIndex {
   [[nodiscard]] IndexedReplica FindReplica(ReplicaId id) const;
   [[nodiscard]] const GroupContents& GetGroupContents(GroupIndex group) const;
 
+  EntryMap ReleaseEntries() && { return std::move(entries_); }
+
   [[nodiscard]] const EntryMap& entries() const { return entries_; }
   [[nodiscard]] const CatalogTotals& totals() const { return totals_; }
   // The replicas for which a group's owner has other work than sending their markers.
@@ -73,6 +76,10 @@ class CatalogIndex {
   [[nodiscard]] const std::set<const proto::TitleRecord*>& incomplete_titles() const { return incomplete_titles_; }
   // Of the titles with an announced audience.
   [[nodiscard]] const std::set<std::string>& prepared_names() const { return prepared_names_; }
+  // Of those, and of the titles with a prepared_copy_count.
+  [[nodiscard]] const std::set<std::string>& all_prepared_names() const { return all_prepared_names_; }
+  // Has the titles with a current version.
+  [[nodiscard]] const TitleSearch& search() const { return search_; }
   // The names of the titles for which DependsOnTombstone holds, by their `tombstone_group`. No set is empty.
   using NamesByGroup = std::map<std::optional<GroupIndex>, std::set<std::string>>;
   [[nodiscard]] const NamesByGroup& tombstone_names() const { return tombstone_names_; }
@@ -91,6 +98,8 @@ class CatalogIndex {
   std::map<TitleId, const proto::TitleRecord*> unsettled_titles_;
   std::set<const proto::TitleRecord*> incomplete_titles_;
   std::set<std::string> prepared_names_;
+  std::set<std::string> all_prepared_names_;
+  TitleSearch search_;
   NamesByGroup tombstone_names_;
   CatalogTotals totals_;
 };

@@ -1,11 +1,10 @@
 #include "headend/catalog/catalog_routes.h"
 
-#include <absl/strings/numbers.h>
-
 #include <bit>
 #include <ranges>
 
 #include "headend/catalog/catalog_damage.h"
+#include "headend/catalog/title_listing.h"
 #include "headend/placement/move_planner.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
@@ -15,38 +14,8 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxPageSize = 1000;
 constexpr Duration kLateReportTimeout = 3s;
 constexpr Duration kLateReportPollInterval = 50ms;
-
-Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
-  int limit = kMaxPageSize;
-  const std::string limit_text = call.GetParameter("limit");
-  if ((!limit_text.empty() && !absl::SimpleAtoi(limit_text, &limit)) || limit < 1 || limit > kMaxPageSize) {
-    return MakeError(ErrorCode::kInvalidArgument, "the parameter \"limit\" must be from 1 to {}", kMaxPageSize);
-  }
-  const bool is_damaged_only = call.GetParameter("damaged") == "true";
-  const bool is_prepared_only = call.GetParameter("prepared") == "true";
-  const ReplicaPredicate is_intact = context.GetIntactPredicate();
-  const auto& entries = context.store.index().entries();
-  proto::TitlePage page;
-  if (const auto known = context.store.CheckAllTitlesAreKnown(); !known) {
-    // An operator needs the damaged titles in order to abandon the very group that does not answer.
-    if (!is_damaged_only) return ForwardError(known);
-    page.set_may_be_incomplete(true);
-  }
-  for (auto entry = entries.upper_bound(call.GetParameter("after")); entry != entries.end(); ++entry) {
-    const proto::TitleInfo* version = FindCurrentVersion(entry->second.title);
-    if (version == nullptr || (is_damaged_only && !IsTitleDamaged(entry->second.title, is_intact))) continue;
-    if (is_prepared_only && !IsPrepared(entry->second.title)) continue;
-    if (page.titles_size() == limit) {
-      page.set_next_after(page.titles().rbegin()->name());
-      break;
-    }
-    *page.add_titles() = *version;
-  }
-  return ConvertMessageToJson(page);
-}
 
 Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
   const std::string name = call.GetParameter("name");
@@ -88,10 +57,10 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
 CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector, CommandOrder& commands)
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared"}}, Role::kAny,
-               [this](const ApiCall& call) {
+  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared", "search", "order", "brief"}},
+               Role::kAny, [this](const ApiCall& call) {
                  const bool is_damaged_only = call.GetParameter("damaged") == "true";
-                 MakeReadRoute(HandleList, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
+                 MakeReadRoute(ListTitles, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
                });
   api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed", "cached"}}, Role::kAny, [this](const ApiCall& call) {
     if (call.GetParameter("cached") == "true") {

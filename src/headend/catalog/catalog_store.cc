@@ -17,8 +17,10 @@ constexpr Duration kStalledCallTimeout = 500ms;
 // Less than the time after which another head-end acknowledges a change that this one has not read.
 constexpr Duration kMaxReadInterval = 800ms;
 constexpr Duration kMaxWriteDelay = 50ms;
-// Each record takes two mutations, and the state takes one.
-constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
+// The state takes one mutation, a new record one, and a changed record two.
+constexpr size_t kMaxRecordMutationCount = kMaxTransactionOperations - 1;
+// Freeing 100,000 records at once would block the event loop for longer than other head-ends wait for this one.
+constexpr int kMaxFreedRecordCount = 500;
 
 Condition MakeStateCondition(const std::string& state_value) {
   return state_value.empty() ? Condition{kCatalogStateKey, Revision{0}} : Condition{kCatalogStateKey, state_value};
@@ -76,6 +78,7 @@ Result<> CatalogStore::AddEditToBatch(const std::string& name, const TitleEdit& 
   if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title, state_.stamp().epoch())) return edited;
   for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
   batch_.byte_count += draft.title.ByteSizeLong();
+  if (!batch_.titles.contains(name)) batch_.mutation_count += previous == &new_title ? 1 : 2;
   batch_.titles[name] = std::move(draft.title);
   return {};
 }
@@ -211,9 +214,21 @@ Task<> CatalogStore::RunRead() {
   co_return {};
 }
 
+void CatalogStore::DiscardIndex() {
+  discarded_entries_.push_back(std::exchange(index_, {}).ReleaseEntries());
+  freeing_timer_->StartAfter({});
+}
+
+void CatalogStore::FreeDiscardedRecords() {
+  CatalogIndex::EntryMap& entries = discarded_entries_.back();
+  entries.erase(entries.begin(), std::ranges::next(entries.begin(), kMaxFreedRecordCount, entries.end()));
+  if (entries.empty()) discarded_entries_.pop_back();
+  if (!discarded_entries_.empty()) freeing_timer_->StartAfter(1ms);
+}
+
 Task<> CatalogStore::UpdateIndex() {
   // The records of an interrupted load may be those of a catalog that was replaced since.
-  if (state_value_.empty()) index_ = {};
+  if (state_value_.empty()) DiscardIndex();
   // Only a stamp that existed before the read can prove a rollback.
   std::vector<proto::CatalogStamp> lost_stamps = unexplained_stamps_;
   lost_stamps.push_back(state_.stamp());
@@ -225,7 +240,7 @@ Task<> CatalogStore::UpdateIndex() {
       changes->state.catalog_id() != state_.catalog_id() || changes->state.sequence() < state_.sequence();
   if (!lost_stamps.empty() || (is_replaced && !state_value_.empty())) {
     SetState({}, "");
-    index_ = {};
+    DiscardIndex();
     is_loaded_ = false;
     for (const proto::CatalogStamp& stamp : lost_stamps) ObserveStamp(stamp);
     if (!lost_stamps.empty()) {
@@ -281,8 +296,9 @@ Mutation CatalogStore::MakeStateMutation(proto::CatalogState& state, uint64_t se
 
 void CatalogStore::CommitBatch() {
   batch_.state = state_;
-  while (!queued_updates_.empty() && batch_.updates.size() < kMaxBatchSize &&
-         batch_.byte_count < kMaxTransactionBytes / 2) {
+  while (!queued_updates_.empty() && batch_.updates.size() < kMaxRecordMutationCount &&
+         batch_.mutation_count + 2 <= kMaxRecordMutationCount &&
+         batch_.conditions.size() < kMaxTransactionOperations / 2 && batch_.byte_count < kMaxTransactionBytes / 2) {
     Update& update = batch_.updates.emplace_back(std::move(queued_updates_.front()));
     queued_updates_.pop_front();
     update.result = update.add_to_batch();

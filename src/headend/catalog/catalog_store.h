@@ -111,6 +111,7 @@ class CatalogStore final : public CatalogView {
     std::map<std::string, Condition> conditions;
     proto::CatalogState state;
     size_t byte_count = 0;
+    size_t mutation_count = 0;
   };
 
   [[nodiscard]] std::string ResolveName(const std::string& name, bool prefers_exact_name) const;
@@ -122,6 +123,8 @@ class CatalogStore final : public CatalogView {
   void FailWaitingCalls();
   void RecordCurrentCopy();
   Task<> RunRead();
+  void DiscardIndex();
+  void FreeDiscardedRecords();
   Task<> UpdateIndex();
   // Replaces the catalog that `changes` was read from with an empty one that includes each of `stamps`.
   Task<Revision> StartEpoch(const CatalogChanges& changes, std::span<const proto::CatalogStamp> stamps);
@@ -135,6 +138,7 @@ class CatalogStore final : public CatalogView {
   KeyValueStore& store_;
   CatalogReader reader_;
   CatalogIndex index_;
+  std::vector<CatalogIndex::EntryMap> discarded_entries_;
   proto::CatalogState state_;
   // The stored form of `state_`; empty if the key does not exist.
   std::string state_value_;
@@ -162,6 +166,7 @@ class CatalogStore final : public CatalogView {
   Batch batch_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Timer> stall_timer_ = loop_.CreateTimer([this] { FailWaitingCalls(); });
+  std::unique_ptr<Timer> freeing_timer_ = loop_.CreateTimer([this] { FreeDiscardedRecords(); });
   TaskGroup reads_;
   Lifetime lifetime_;
 };

@@ -57,25 +57,26 @@ void FillStubs(const proto::TitleInfo& other, proto::TitleInfo& version) {
 // The highest revision wins. Two epochs can have given one index to different tracks only if the earlier change was
 // never acknowledged, and then the later one has the higher number.
 bool MergeVersion(proto::TitleRecord& title, const proto::ReplicaMarker& marker) {
-  proto::TitleInfo info = marker.title();
-  info.set_name(title.name());
+  const proto::TitleInfo& info = marker.title();
   const auto known = std::ranges::find(*title.mutable_versions(), info.version(), &proto::TitleInfo::version);
   if (known == title.mutable_versions()->end()) {
-    *title.add_versions() = std::move(info);
+    (*title.add_versions() = info).set_name(title.name());
     return true;
   }
   if (!HasTracks(*known) || !HasTracks(info)) return !HasOtherRenditions(*known, info);
 
   if (GetCurrentRevision(info).revision() > GetCurrentRevision(*known).revision()) {
-    known->Swap(&info);
+    const proto::TitleInfo earlier = std::exchange(*known, info);
+    known->set_name(title.name());
+    FillStubs(earlier, *known);
     for (proto::ReplicaRecord& replica : *title.mutable_replicas()) {
-      if (replica.version() == info.version() && !HasSameTrack(*known, info, GetPartIndex(replica))) {
+      if (replica.version() == info.version() && !HasSameTrack(info, earlier, GetPartIndex(replica))) {
         replica.set_state(proto::REPLICA_STATE_DELETED);
       }
     }
   }
   FillStubs(info, *known);
-  return HasSameTrack(*known, marker.title(), GetPartIndex(marker.replica()));
+  return HasSameTrack(*known, info, GetPartIndex(marker.replica()));
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace {
 
 // A head-end takes groups from live ones only after this many successful rounds, which a crash loop does not reach.
 constexpr uint64_t kRebalanceRoundCount = 6;
+// The head-ends' shares look uneven while only some groups are adopted. After this long, the others may be lost.
+constexpr Duration kMaxAdoptionDuration = 30s;
 
 }  // namespace
 
@@ -89,6 +91,7 @@ void ClusterController::FinishRound(const Result<>& result) {
   round_timer_->StartAt(round_start_time_ + kControlInterval);
   if (result && !state_.is_metadata_available) state_.metadata_return_time = loop_.Now();
   state_.is_metadata_available = result.has_value();
+  if (!result) all_groups_time_ = loop_.Now();
   consecutive_round_count_ = result ? consecutive_round_count_ + 1 : 0;
   if (std::exchange(has_logged_failure_, !result) != !result) {
     view_.RecordEvent(result ? "metadata_available" : "metadata_unavailable",
@@ -103,8 +106,11 @@ void ClusterController::ApplyPolicies() {
   view_.RefreshView();
   const TimePoint now = loop_.Now();
   std::vector<GroupChange> changes = PlanAdoptions(state_, now);
-  std::ranges::move(PlanTakeovers(state_, now, consecutive_round_count_ >= kRebalanceRoundCount),
-                    std::back_inserter(changes));
+  const bool has_all_groups = state_.CheckNoGroupIsMissing(now).has_value();
+  if (has_all_groups) all_groups_time_ = now;
+  const bool should_rebalance = consecutive_round_count_ >= kRebalanceRoundCount &&
+                                (has_all_groups || now - all_groups_time_ > kMaxAdoptionDuration);
+  std::ranges::move(PlanTakeovers(state_, now, should_rebalance), std::back_inserter(changes));
   SparePolicy spare_policy(state_, spare_delay_, now, loop_.GetWallTime());
   for (const auto& [index, group] : view_.GetGroups()) {
     if (!group.is_owned) continue;

@@ -101,6 +101,8 @@ class ClusterController {
   std::vector<Completion<>> state_waiters_;
   TimePoint round_start_time_;
   uint64_t consecutive_round_count_ = 0;
+  // Of the last round that failed or in which no group was missing.
+  TimePoint all_groups_time_ = loop_.Now();
   bool has_written_heartbeat_ = false;
   bool has_logged_failure_ = false;
   std::set<GroupIndex> groups_with_pending_commit_;

@@ -171,7 +171,10 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     change.config.set_version(version + kAdoptionIncrement);
     change.config.mutable_owner()->set_term(std::max(config->owner().term(), recorded->owner().term()) +
                                             kAdoptionIncrement);
-    change.SetOwner(state.self, state.reserved_faults);
+    // Nodes register at any head-end, and a handover would repeat the restore of the group's titles.
+    const std::string& owner = config->owner().name();
+    const bool keeps_owner = owner != state.self.name() && state.IsHeadendLive(owner, now);
+    change.SetOwner(keeps_owner ? state.records.headends.at(owner).value : state.self, state.reserved_faults);
   }
   return changes;
 }

@@ -19,6 +19,7 @@ const proto::HeadendRecord& SelectNewOwner(const ClusterState& state, TimePoint 
 std::vector<GroupChange> PlanTakeovers(const ClusterState& state, TimePoint now, bool should_rebalance);
 
 // Returns the groups to restore from their nodes' configurations, after etcd has lost them or their later versions.
+// Each keeps its owner if that head-end is live.
 std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now);
 
 }  // namespace stripecast

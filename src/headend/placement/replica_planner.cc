@@ -180,6 +180,7 @@ void ReplicaPlanner::CollectDemand(const proto::GetDemandRequest& request, Callb
 }
 
 void ReplicaPlanner::RunRound(const proto::GetDemandRequest& request, const proto::DemandReport& report) {
+  round_counter_.Increment();
   hot_title_ids_ = {report.hot_title_ids().begin(), report.hot_title_ids().end()};
   const TimePoint now = context_.loop.Now();
   if (!history_) history_.emplace(now, context_.options.reclaim_delay);

@@ -48,6 +48,8 @@ class ReplicaPlanner {
   // The first name of the next titles that are examined for replicas and layers to reclaim.
   std::string scan_cursor_;
   std::set<uint64_t> hot_title_ids_;  // In the last round's report.
+  prometheus::Counter& round_counter_ = GetCounter(context_.headend.runtime.metrics, "planner_rounds_total",
+                                                   "Rounds of the planner of copies and layers.");
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

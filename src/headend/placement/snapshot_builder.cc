@@ -88,14 +88,12 @@ void SnapshotBuilder::AddPreparation(const proto::TitleRecord& title) {
   Preparation preparation{static_cast<size_t>(added - snapshot_.titles.data()), title.prepared_viewer_count()};
   const proto::TitleInfo& version = *FindCurrentVersion(title);
   for (const proto::RenditionInfo& rendition : version.renditions()) {
-    double bitrate = HasTracks(version) ? 0 : GetCrowdBitrate(rendition);
+    if (!HasTracks(version)) preparation.bitrate = std::max(preparation.bitrate, GetCrowdBitrate(rendition));
     // A viewer plays the first track of the export with one of the others.
-    double audio_bitrate = 0;
     for (int index = 0; index < rendition.export_tracks_size(); ++index) {
-      double& highest = index == 0 ? bitrate : audio_bitrate;
+      double& highest = index == 0 ? preparation.bitrate : preparation.audio_bitrate;
       highest = std::max(highest, GetCrowdBitrate(GetStorageInfo(version, rendition.export_tracks(index))));
     }
-    preparation.bitrate = std::max(preparation.bitrate, bitrate + audio_bitrate);
   }
   for (const proto::RefusedAddition& refusal : title.refused_additions()) {
     preparation.refused_levels.emplace_back(refusal.group(), refusal.mirror_level());

@@ -164,7 +164,8 @@ Task<> CatalogRestorer::MergeTitle(const Scan& scan, std::vector<proto::ReplicaM
     }
   }
 
-  const CatalogStore::TitleEdit merge = [name, title_id, displaced_id, markers](Draft& draft) -> Result<> {
+  const auto shared_markers = std::make_shared<std::vector<proto::ReplicaMarker>>(std::move(markers));
+  const CatalogStore::TitleEdit merge = [name, title_id, displaced_id, shared_markers](Draft& draft) -> Result<> {
     if (draft.title.revision() == 0 || draft.title.title_id() == displaced_id) {
       draft.title.Clear();
       draft.title.set_name(name);
@@ -173,7 +174,7 @@ Task<> CatalogRestorer::MergeTitle(const Scan& scan, std::vector<proto::ReplicaM
     if (draft.title.title_id() != title_id) {
       return MakeError(ErrorCode::kUnavailable, "the name \"{}\" was taken during the restore", name);
     }
-    MergeMarkers(draft.title, markers);
+    MergeMarkers(draft.title, *shared_markers);
     return {};
   };
   co_return co_await UpdateTitle(scan, name, merge);

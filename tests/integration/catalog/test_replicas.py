@@ -62,7 +62,8 @@ def test_title_is_prepared_in_degraded_groups_and_released(start_cluster: StartC
     assert cluster.run_json("titles", "prepare", "film", "--viewers", 5)["groups"] == [source_group]
     assert cluster.run_json("titles", "prepare", "film", "--viewers", 120)["groups"] == [0, 1]
     assert "do not fit" in cluster.run("titles", "prepare", "film", "--viewers", 1000, check=False).stderr
-    assert [replica["mirror_level"] for replica in list_replicas(cluster, "film")] == [2] * 4
+    levels = sorted((replica["rendition"], replica["mirror_level"]) for replica in list_replicas(cluster, "film"))
+    assert levels == [(0, 2), (0, 2), (1, 0), (1, 0)]  # The low rendition costs less without layers.
     assert cluster.list_title_names("--prepared") == ["film"]
     backend = Backend(cluster)
     for stream_id in admit_streams(backend, "film", 120):  # Three links of 40 Mbit/s cannot carry them.

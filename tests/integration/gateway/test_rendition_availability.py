@@ -1,6 +1,7 @@
 """A playback keeps all renditions of its title through faults and moves."""
 
 import collections
+import re
 import threading
 import time
 from urllib.parse import urljoin
@@ -59,10 +60,10 @@ def test_playback_keeps_renditions_during_headend_failover(start_cluster):
         cluster.kill_processes(owner)
         status, playlist = send_request(cluster.gateway_address, "GET", link_path + "master.m3u8", timeout_s=30)
         if status != 503:
-            listed_renditions.append([int(uri.split("/")[-3]) for uri in parse_playlist_uris(playlist)])
+            listed_renditions.append(parse_playlist_uris(playlist))
         cluster.start_processes(owner)
         time.sleep(6)
-    is_fixed = all(sorted(renditions) == [0, 1] for renditions in listed_renditions)
+    is_fixed = all(len(set(renditions)) == 2 for renditions in listed_renditions)
     assert is_fixed, listed_renditions
 
 
@@ -145,7 +146,7 @@ def test_playback_keeps_renditions_during_move(start_cluster):
             if status == 200:
                 variant_counts.append(len(parse_playlist_uris(playlist)))
                 # A playback without rendition 1 may be a correct answer to a shortage of CPU time.
-                if "0/0/playlist.m3u8" not in parse_playlist_uris(playlist):
+                if low_uri not in parse_playlist_uris(playlist):
                     incomplete_paths.append(path)
                     continue
             send_request(cluster.gateway_address, "POST", path + "position", {"position_s": 0, "state": "stopped"})
@@ -153,6 +154,10 @@ def test_playback_keeps_renditions_during_move(start_cluster):
     variant_counts, incomplete_paths, is_stopping = [], [], threading.Event()
     cluster = start_cluster(groups=3, group_size=3, headends=3, spares=0)
     ingest_two_renditions(cluster, "film", 10)
+    playback = start_playback(cluster, "film")
+    variants = re.findall(r"[:,]BANDWIDTH=(\d+).*\n(.+)", playback.fetch_required_file("master.m3u8").decode())
+    low_uri = min(variants, key=lambda variant: int(variant[0]))[1]
+    playback.report_position(0, "stopped")
     players = [threading.Thread(target=start_playbacks, daemon=True) for _ in range(4)]
     for player in players:
         player.start()

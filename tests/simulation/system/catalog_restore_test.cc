@@ -55,6 +55,22 @@ TEST(CatalogRestoreTest, AdvisesAbandonmentOnlyForAGroupThatStaysUnreachable) {
   EXPECT_THAT(messages, testing::HasSubstr("groups abandon 2"));
 }
 
+TEST(CatalogRestoreTest, GroupsKeepTheirOwners) {
+  CatalogCluster run(/*group_count=*/6, /*headend_count=*/3);
+  const auto list_owners = [&run] {
+    std::vector<std::string> owners;
+    const Json status = run.CallApi("GET", "/v1/status").value();
+    for (const Json& group : status.at("groups")) owners.push_back(group.at("owner"));
+    return owners;
+  };
+  const std::vector<std::string> expected_owners = list_owners();
+  for (int wipe_index = 0; wipe_index < 3; ++wipe_index) {
+    run.cluster.EraseMetadata();
+    run.world.RunFor(20s);
+    EXPECT_EQ(list_owners(), expected_owners);
+  }
+}
+
 Result<IngestResult> IngestTitle(CatalogCluster& run, const std::string& name, const SyntheticTitle& content) {
   const IngestRequest request{.name = name, .renditions = {[&content] { return content.CreateSource(); }}};
   return run.world.Await<IngestResult>([&](auto done) { run.titles->IngestTitle(request, done); });

@@ -1,4 +1,4 @@
 add_executable(admission-nodes nodes_main.cc)
-target_link_libraries(admission-nodes PRIVATE stripecast_daemon stripecast_node_membership stripecast_node_positions)
+target_link_libraries(admission-nodes PRIVATE stripecast_daemon stripecast_node_positions stripecast_storage)
 add_executable(admission-client client_main.cc)
 target_link_libraries(admission-client PRIVATE stripecast_daemon stripecast_client_api)

@@ -1,5 +1,5 @@
-// Runs stand-ins for storage nodes. Each has the real membership and position log, stores no title, and reports a
-// viewer connection for every stream whose record it has received.
+// Runs stand-ins for storage nodes. Each has the real membership and position log, keeps markers in memory
+// but no media, and reports a viewer connection for every stream whose record it has received.
 
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
@@ -11,18 +11,24 @@
 #include "cli/config/files.h"
 #include "io/system_runtime.h"
 #include "node/positions/position_replica.h"
+#include "node/storage/marker_sync.h"
 #include "protocol/storage.pb.h"
 #include "rpc/rpc.pb.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
 constexpr const char* kAnyPort = "127.0.0.1:0";
 
+// The stand-ins of one group share its markers if they run in one process.
+using MarkerLogs = std::map<GroupIndex, MarkerLog>;
+
 class StandInNode {
  public:
-  StandInNode(SystemRuntime& system, const KeyRing& keys, NodeOptions options)
+  StandInNode(SystemRuntime& system, const KeyRing& keys, NodeOptions options, MarkerLogs& marker_logs)
       : options_(std::move(options)),
+        marker_logs_(marker_logs),
         disk_(GetValueOrThrow(system.OpenDisk(options_.data_directory + "/" + options_.name))),
         server_(GetValueOrThrow(RpcServer::Listen(system.GetRuntime(), kAnyPort, keys))),
         client_(RpcClient::Create(system.GetRuntime(), [&keys] { return IssueToken(keys, Role::kServer); })),
@@ -42,18 +48,35 @@ class StandInNode {
   }
 
  private:
+  MarkerLog& GetMarkerLog() {
+    const GroupIndex group = membership_->GetSlot() ? membership_->GetGroupConfig().group() : ~GroupIndex{0};
+    return marker_logs_.try_emplace(group, context_.runtime.loop, *disk_).first->second;
+  }
+
+  Task<proto::Empty> StoreMarkers(proto::PutMarkersRequest request) {
+    MarkerLog& log = GetMarkerLog();
+    Result<> stored = log.MergeStamp(request.stamp());
+    if (!stored) co_return ForwardError(stored);
+    for (const proto::ReplicaMarker& marker : request.markers()) log.MergeMarker(marker);
+    stored = co_await log.SyncMarkers();
+    if (!stored) co_return ForwardError(stored);
+    co_return proto::Empty();
+  }
+
   void StartServing() {
-    server_->AddMethod<proto::PutMarkersRequest>(
-        Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
-    server_->AddMethod<proto::ExchangeStampRequest>(Role::kServer,
-                                                    [this](const auto& request, const RpcResponder& responder) {
-                                                      proto::StampReport report;
-                                                      *report.mutable_stamp() = request.stamp();
-                                                      report.set_holds_slot(membership_->GetSlot().has_value());
-                                                      responder.Reply(report);
-                                                    });
-    server_->AddMethod<proto::ListMarkersRequest>(
-        Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::MarkerPage()); });
+    server_->AddMethod<proto::PutMarkersRequest>(Role::kServer, [this](auto request, RpcResponder responder) {
+      calls_.AddTask(RespondWithResult(std::move(responder), StoreMarkers(std::move(request))));
+    });
+    server_->AddMethod<proto::ExchangeStampRequest>(Role::kServer, [this](const auto& request, const auto& responder) {
+      std::ignore = GetMarkerLog().MergeStamp(request.stamp());  // The report shows a refusal.
+      proto::StampReport report;
+      *report.mutable_stamp() = GetMarkerLog().stamp();
+      report.set_holds_slot(membership_->GetSlot().has_value());
+      responder.Reply(report);
+    });
+    server_->AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request, const auto& responder) {
+      responder.Reply(ListMarkers(GetMarkerLog(), request));
+    });
     server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto&, const RpcResponder& responder) {
       proto::ViewerList viewers;
       viewers.mutable_stream_ids()->Add(stream_ids_.begin(), stream_ids_.end());
@@ -62,8 +85,8 @@ class StandInNode {
     });
     membership_->Start([this] {
       proto::NodeStatus status;
-      status.mutable_storage()->set_total_bytes(uint64_t{1} << 40);
-      status.mutable_storage()->set_free_bytes(uint64_t{1} << 40);
+      status.mutable_storage()->set_total_bytes(uint64_t{20} << 40);
+      status.mutable_storage()->set_free_bytes(uint64_t{20} << 40);
       if (const auto slot = membership_->GetSlot()) {
         status.mutable_storage()->set_complete_epoch(
             membership_->GetGroupConfig().slots(static_cast<int>(*slot)).epoch());
@@ -73,6 +96,7 @@ class StandInNode {
   }
 
   NodeOptions options_;
+  MarkerLogs& marker_logs_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<RpcServer> server_;
   std::unique_ptr<RpcClient> client_;
@@ -80,6 +104,7 @@ class StandInNode {
   std::unique_ptr<Membership> membership_;
   absl::flat_hash_set<uint64_t> stream_ids_;
   std::optional<PositionReplica> replica_;
+  TaskGroup calls_;
 };
 
 int RunNodes(int argc, char** argv) {
@@ -87,7 +112,7 @@ int RunNodes(int argc, char** argv) {
   std::string key_file;
   int first_index = 0;
   int node_count = 0;
-  CLI::App app("Runs stand-in storage nodes for the admission benchmark.");
+  CLI::App app("Runs stand-in storage nodes for benchmarks.");
   app.add_option("--key-file", key_file)->required();
   app.add_option("--headend", options.headends)->required();
   app.add_option("--data-directory", options.data_directory)->required();
@@ -98,10 +123,11 @@ int RunNodes(int argc, char** argv) {
   spdlog::set_level(spdlog::level::err);
   const KeyRing keys = ReadKeyFile(key_file);
   const auto system = GetValueOrThrow(SystemRuntime::Create({}));
+  MarkerLogs marker_logs;
   std::list<StandInNode> nodes;
   for (int index = first_index; index < first_index + node_count; ++index) {
-    options.name = options.failure_domain = fmt::format("stand-in-{}", index);
-    nodes.emplace_back(*system, keys, options);
+    options.name = options.failure_domain = fmt::format("stand-in-{:04}", index);
+    nodes.emplace_back(*system, keys, options, marker_logs);
   }
   system->Run();
   return 0;

@@ -43,9 +43,13 @@ inline uint64_t GetCopyBytes(const TitleSnapshot& title, const CopySnapshot& cop
   return byte_count;
 }
 
-// Returns a copy that is being written to `group`, with `mirror_level` for each part.
-inline CopySnapshot MakeNewCopy(const TitleSnapshot& title, GroupIndex group, uint32_t mirror_level) {
-  return {group, std::vector(title.parts.size(), ReplicaSnapshot{mirror_level, ReplicaSnapshot::State::kBusy}), true};
+// Returns a copy that is being written to `group`. `get_level` gives the mirror level for an index in `title.parts`.
+inline CopySnapshot MakeNewCopy(const TitleSnapshot& title, GroupIndex group, const auto& get_level) {
+  CopySnapshot copy{.group = group, .is_copying = true};
+  for (size_t part = 0; part < title.parts.size(); ++part) {
+    copy.replicas.push_back({get_level(part), ReplicaSnapshot::State::kBusy});
+  }
+  return copy;
 }
 
 inline bool IsUsable(const CopySnapshot& copy) {

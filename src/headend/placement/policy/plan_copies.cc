@@ -36,12 +36,9 @@ std::optional<CopySnapshot> ChooseTarget(const Plan& plan, const TitleSnapshot& 
     }
   }
   if (!target) return std::nullopt;
-  CopySnapshot copy = MakeNewCopy(title, *target, /*mirror_level=*/0);
   const auto max_level = static_cast<uint32_t>(plan.snapshot.groups[*target].level_costs.size() - 1);
-  for (size_t part = 0; part < title.parts.size(); ++part) {
-    copy.replicas[part].mirror_level = std::min(source.replicas[part].mirror_level, max_level);
-  }
-  return copy;
+  return MakeNewCopy(title, *target,
+                     [&](size_t part) { return std::min(source.replicas[part].mirror_level, max_level); });
 }
 
 // Returns the most valuable copy out of the most utilized group that is above the limit and has a useful copy.

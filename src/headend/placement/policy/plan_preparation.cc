@@ -11,7 +11,7 @@ namespace {
 // See journal/premiere-copies.md.
 constexpr double kCrowdUtilization = 0.85;
 
-// A group's mirror level for all parts of the title; nullopt if it has no usable copy.
+// A group's mirror level for the largest part of the title; nullopt if it has no usable copy.
 using Level = std::optional<uint32_t>;
 
 // Chooses groups and mirror levels for one audience: at each step, the copy or layer with the most viewers per byte.
@@ -27,8 +27,14 @@ class PreparationPlanner {
       const GroupSnapshot& group = snapshot_.groups[copy.group];
       if (group.capacity > 0) other_utilizations_[copy.group] -= GetAdmittedLoad(snapshot_, copy) / group.capacity;
       if (!IsUsable(copy)) continue;
-      const uint32_t lowest_level = std::ranges::min(copy.replicas, {}, &ReplicaSnapshot::mirror_level).mirror_level;
-      levels_[copy.group] = std::min<uint32_t>(lowest_level, group.level_costs.size() - 1);
+      const auto has_level = [&](uint32_t level) {
+        return std::ranges::all_of(std::views::iota(size_t{0}, title_.parts.size()), [&](size_t part) {
+          return copy.replicas[part].mirror_level >= GetPartLevel(copy.group, part, level);
+        });
+      };
+      auto level = static_cast<uint32_t>(group.level_costs.size() - 1);
+      while (!has_level(level)) --level;
+      levels_[copy.group] = level;
     }
   }
 
@@ -52,11 +58,20 @@ class PreparationPlanner {
     return copy == title_.copies.end() ? nullptr : &*copy;
   }
 
+  // Returns the lowest level at which a viewer of `part` costs no more than one of the largest part at `level`.
+  [[nodiscard]] uint32_t GetPartLevel(GroupIndex group, size_t part, uint32_t level) const {
+    const std::vector<double>& costs = snapshot_.groups[group].level_costs;
+    const double share = static_cast<double>(title_.parts[part].data_bytes) / static_cast<double>(largest_bytes_);
+    uint32_t part_level = 0;
+    while (part_level < level && share * costs[part_level] > costs[level]) ++part_level;
+    return plan_.settings.has_full_mirrors_only && part_level != 0 ? level : part_level;
+  }
+
   [[nodiscard]] double CountGroupViewers(GroupIndex index, Level level) const {
     if (!level) return 0;
     const GroupSnapshot& group = snapshot_.groups[index];
     return std::max(0.0, kCrowdUtilization - other_utilizations_[index]) * group.capacity /
-           (preparation_.bitrate * group.level_costs[*level]);
+           ((preparation_.bitrate * group.level_costs[*level]) + (preparation_.audio_bitrate * group.level_costs[0]));
   }
 
   [[nodiscard]] double CountViewers() const {
@@ -75,8 +90,9 @@ class PreparationPlanner {
     if (copy != nullptr ? !IsUsable(*copy) : !has_sources_) return std::nullopt;
     uint64_t byte_count = 0;
     for (size_t part = 0; part < title_.parts.size(); ++part) {
-      byte_count += copy != nullptr ? GetLayerBytes(title_.parts[part], copy->replicas[part].mirror_level, *level)
-                                    : GetReplicaBytes(title_.parts[part], *level);
+      const uint32_t part_level = GetPartLevel(index, part, *level);
+      byte_count += copy != nullptr ? GetLayerBytes(title_.parts[part], copy->replicas[part].mirror_level, part_level)
+                                    : GetReplicaBytes(title_.parts[part], part_level);
     }
     return byte_count <= group.writable_bytes ? std::optional(byte_count) : std::nullopt;
   }
@@ -110,10 +126,11 @@ class PreparationPlanner {
   // plan.
   uint32_t RequestCopy(GroupIndex group) {
     using State = ReplicaSnapshot::State;
-    const uint32_t level = levels_[group].value_or(0);
-    if (FindCopy(group) == nullptr) plan_.AddCopy(title_, MakeNewCopy(title_, group, level));
+    const auto get_level = [&](size_t part) { return GetPartLevel(group, part, levels_[group].value_or(0)); };
+    if (FindCopy(group) == nullptr) plan_.AddCopy(title_, MakeNewCopy(title_, group, get_level));
     CopySnapshot& copy = *FindCopy(group);
     for (size_t part = 0; part < title_.parts.size(); ++part) {
+      const uint32_t level = get_level(part);
       ReplicaSnapshot& replica = copy.replicas[part];
       if (replica.state != State::kIdle || replica.mirror_level >= level) continue;
       plan_.SpendBytes(group, GetLayerBytes(title_.parts[part], replica.mirror_level, level));
@@ -128,6 +145,7 @@ class PreparationPlanner {
   DemandSnapshot& snapshot_;
   const Preparation& preparation_;
   TitleSnapshot& title_;
+  uint64_t largest_bytes_ = std::ranges::max_element(title_.parts, {}, &PartSnapshot::data_bytes)->data_bytes;
   bool has_sources_ = HasSources(title_);
   std::vector<double> other_utilizations_ = plan_.current_utilizations;
   std::vector<Level> levels_;  // As planned so far, by group.

@@ -56,6 +56,15 @@ TEST_F(PreparationTest, PutsEveryRenditionInTheSameGroups) {
   EXPECT_THAT(Prepare(140), FieldsAre(145, ElementsAre(0, 1), 4, 0));
 }
 
+TEST_F(PreparationTest, ASmallerPartGetsOnlyTheLayersThatKeepItAsCheapAsTheLargest) {
+  snapshot.titles[0].parts.push_back({.index = 1, .data_bytes = 56, .parity_bytes = 8});
+  snapshot.titles[0].parts.push_back({.index = 2, .data_bytes = 7, .parity_bytes = 1});
+  snapshot.titles[0].copies[0].replicas.resize(3);
+  EXPECT_THAT(Prepare(85), FieldsAre(85, ElementsAre(0), 2, 0));
+  EXPECT_THAT(PlanForDemand({}, snapshot), ElementsAre(FieldsAre(Kind::kAddLayers, kTitleId, 0, 0, 2),
+                                                       FieldsAre(Kind::kAddLayers, kTitleId, 1, 0, 1)));
+}
+
 TEST_F(PreparationTest, NothingIsReclaimedUntilTheRelease) {
   snapshot.titles[0].copies = {{0, {{.mirror_level = 2}}}, {1, {ReplicaSnapshot()}}};
   EXPECT_EQ(Prepare(140).pending_replica_count, 0);

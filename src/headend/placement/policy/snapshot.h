@@ -88,6 +88,8 @@ struct Preparation {
   double bitrate = 0;
   // The groups and mirror levels that a disk was too full for. Level 0 stands for a copy.
   std::vector<std::pair<GroupIndex, uint32_t>> refused_levels;
+  // In addition to `bitrate`. Admission prices a separate audio track without mirror layers.
+  double audio_bitrate = 0;
 };
 
 struct DemandSnapshot {

@@ -1,0 +1,97 @@
+#include "headend/catalog/title_listing.h"
+
+#include <absl/strings/numbers.h>
+
+#include <ranges>
+
+#include "headend/catalog/catalog_damage.h"
+#include "protocol/proto_json.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxPageSize = 1000;
+
+using Page = TitleSearch::Page;
+
+// `names` must refer to strings that outlive the page.
+Page TakePage(std::ranges::range auto&& names, size_t limit) {
+  Page page;
+  for (const std::string_view name : names) {
+    if (page.names.size() == limit) {
+      page.next_after = page.names.back();
+      break;
+    }
+    page.names.push_back(name);
+  }
+  return page;
+}
+
+Page ListDamagedNames(const CatalogContext& context, const std::string& after, bool is_prepared_only, size_t limit) {
+  std::set<std::string_view> names;
+  for (const proto::TitleRecord* title : FindDamagedTitles(context, context.GetIntactPredicate())) {
+    if (title->name() > after && (!is_prepared_only || IsPrepared(*title))) names.insert(title->name());
+  }
+  return TakePage(names, limit);
+}
+
+Result<Page> SelectNames(const CatalogContext& context, const ApiCall& call, size_t limit) {
+  const CatalogIndex& index = context.store.index();
+  const std::string after = call.GetParameter("after");
+  const std::string text = call.GetParameter("search");
+  const std::string order = call.GetParameter("order");
+  const bool is_damaged_only = call.GetParameter("damaged") == "true";
+  const bool is_prepared_only = call.GetParameter("prepared") == "true";
+  if (!order.empty() && order != "natural") {
+    return MakeError(ErrorCode::kInvalidArgument, R"(the parameter "order" must be "natural" or absent)");
+  }
+  if (!text.empty() || !order.empty()) {
+    if (is_damaged_only || is_prepared_only) {
+      return MakeError(ErrorCode::kInvalidArgument, R"("search" and "order" exclude "damaged" and "prepared")");
+    }
+    return index.search().FindNames(text, after, limit);
+  }
+  if (is_damaged_only) return ListDamagedNames(context, after, is_prepared_only, limit);
+  if (const auto& names = index.all_prepared_names(); is_prepared_only) {
+    return TakePage(std::ranges::subrange(names.upper_bound(after), names.end()), limit);
+  }
+  const auto is_published = [](const auto& entry) { return entry.second.title.current_version() != 0; };
+  return TakePage(std::ranges::subrange(index.entries().upper_bound(after), index.entries().end()) |
+                      std::views::filter(is_published) | std::views::keys,
+                  limit);
+}
+
+Json DescribeBriefly(const proto::TitleInfo& version) {
+  return {{"name", version.name()},
+          {"version", version.version()},
+          {"first_version", version.first_version()},
+          {"renditions", Json::array({{{"duration_us", version.renditions(0).duration_us()}}})}};
+}
+
+}  // namespace
+
+Result<Json> ListTitles(const CatalogContext& context, const ApiCall& call) {
+  size_t limit = kMaxPageSize;
+  const std::string limit_text = call.GetParameter("limit");
+  if ((!limit_text.empty() && !absl::SimpleAtoi(limit_text, &limit)) || limit < 1 || limit > kMaxPageSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "the parameter \"limit\" must be from 1 to {}", kMaxPageSize);
+  }
+  proto::TitlePage header;
+  if (const auto known = context.store.CheckAllTitlesAreKnown(); !known) {
+    // An operator needs the damaged titles in order to abandon the very group that does not answer.
+    if (call.GetParameter("damaged") != "true") return ForwardError(known);
+    header.set_may_be_incomplete(true);
+  }
+  const Result<Page> page = SelectNames(context, call, limit);
+  if (!page) return ForwardError(page);
+  header.set_next_after(std::string(page->next_after));
+  Json response = ConvertMessageToJson(header);
+  const bool is_brief = call.GetParameter("brief") == "true";
+  for (const std::string_view name : page->names) {
+    const proto::TitleInfo& version = *FindCurrentVersion(*context.store.index().FindByExactName(name));
+    response["titles"].push_back(is_brief ? DescribeBriefly(version) : ConvertMessageToJson(version));
+  }
+  return response;
+}
+
+}  // namespace stripecast
