@@ -939,6 +939,7 @@ components:
           properties:
             group: {type: integer}
             version: {type: integer}
+            parity_count: {type: integer}
             slots: {type: array, items: {type: object, properties: {viewer_address: {type: string}, public_url: {type: string}}}}
         unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
         delivery: {enum: [push, gateway, direct], description: That of the ticket. It is `gateway` in place of `direct` while a node lacks a `public_url`.}
