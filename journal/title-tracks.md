@@ -105,18 +105,31 @@ A rendition's video and audio are cut together, by `UnitPlanner`. Renditions wit
 coordination. Others keep their own, because a cut inside a GOP would cost them every segment's keyframe. An added audio track is cut at the first video track's times.
 Audio of a later rendition is discarded if an earlier track has the same samples, times, format and label. Another encode of one language is kept.
 
+## Streams
+
+A ticket has the revision and a mask. It reserves its highest video and its largest audio, and pins the replica of every track in the mask. A library viewer's mask is only the
+two tracks that it plays, so its price follows from the same rule. The ticket also names both replicas, so that a subscription needs no marker, as before. The audio choice is stored as the
+user's text, because an index or an id would mean nothing in a replacement.
+
+A resume that inherits a reservation chooses its tracks again, in the same copy and with the same video. Keeping the old mask would hide a new dub after a reload of the page, and a new
+reservation could be refused in a full group. The price may thus rise by the difference between two audio tracks without a check.
+
+Streams that span groups are gone. Stored tickets lose their renditions in other groups as they are read, for which `lower_renditions` has a new field number: group 0 is not
+serialized, so a reserved field inside the old entries would not have shown that a record needs the upgrade. One flag remains, because a secondary copy of 0.2.0 must not pass for a position.
+
 ## The library viewer
 
-`Subscribe` gains `repeated uint32 tracks`, which must have one `boundary_hash`, and `UnitSlice` and `UnitRequest` gain the position in that list. `Schedule` is
-unchanged: a unit counts as received once all of its parts are. The shared seed gives the parts one sender, one timer and one report. Audio goes first, in the
-same write. Each part has its own checksum, prefix XOR and chain. Audio with other boundaries takes a second session, as a gateway's does today.
+A pushed unit is a unit of the video followed by the audio units that start during it, in one range of offsets. The schedule, the hedging and the arrival model thus did not change,
+and the viewer needs no timeline of the audio. It verifies each part, and `TrackJoiner` makes one stream of them, which from unit 0 on is the export of those two tracks.
 
-`ReceivedUnit.data` is the parts after `TrackInterleaver`, and the timeline's init segment is `MergeInitSegments`, so observers see one playable
-stream as before. The default is the rendition's default audio; `play --audio` takes a language or a track id. The reservation is the sum of the
-subscribed tracks; for a gateway, the highest video and the largest audio.
+| Option | Result |
+|---|---|
+| A second session for the audio | A session costs far more than its bytes. With 500 viewers on eight nodes without TLS, the servers used 0.43 and 0.45 cores for 4 Mbit/s, and 0.24 and 0.29 cores for 128 kbit/s, in two runs each on a busy host |
+| A part index in slices and requests, and a second session only for audio with other boundaries | The first plan. It needs both mechanisms, and such an audio unit is released as little as 2 s before its video is due |
+| The video's sender appends the audio, and fetches it from its holder if the boundaries differ (chosen) | One mechanism. Such audio crosses the group twice, which admission prices. A late holder is bypassed by a reconstruction |
 
-A second session for audio would be simpler, but a session costs far more than its bytes. With 500 viewers on eight nodes without TLS, the servers used 0.43 and 0.45
-cores for 4 Mbit/s (units of 1 MB), and 0.24 and 0.29 cores for 128 kbit/s (32 kB), in two runs each on a busy host. Both include the cost of idle servers. The goal is 10% more.
+The first unit after a seek also gets the audio unit that is playing at its start; without that, up to 2 s were silent. The audio has no prefix XOR, which would need a second sum
+and a second mirror level in the schedule. At 128 kbit/s beside 4 Mbit/s, that raises the price by 1% to 2%.
 
 ## The default export
 

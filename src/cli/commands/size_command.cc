@@ -122,7 +122,7 @@ class SizeCommand {
     const StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
                                 .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
                                 .mirror_level = std::min(mirror_level_, scheme.GetMaxMirrorLevel()),
-                                .viewer_xor = ViewerXor::kPrefix};
+                                .viewer_xor = ViewerXor::kPrefixAndQ};
     ClusterSize size{layout, ComputeMaxStreamCount(resources, ComputeStreamLoad(layout, profile))};
     if (size.group_capacity == 0) return std::nullopt;
     StreamLoad load;

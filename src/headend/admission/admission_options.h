@@ -19,7 +19,7 @@ struct AdmissionOptions {
 
   [[nodiscard]] bool IsBaseline() const { return reconstruction != "default"; }
   // Returns what plans may assume of a future viewer, whose path is unknown.
-  [[nodiscard]] ViewerXor GetViewerXor() const { return IsBaseline() ? ViewerXor::kNone : ViewerXor::kPrefix; }
+  [[nodiscard]] ViewerXor GetViewerXor() const { return IsBaseline() ? ViewerXor::kNone : ViewerXor::kPrefixAndQ; }
 
   void VisitFields(auto&& visit) {
     visit("utilization", utilization, 0.2, 1.0);

@@ -50,13 +50,22 @@ TEST(CapacityModelTest, FewViewersGetAWiderMargin) {
   EXPECT_FALSE(CanSendUnit(MakeResources(20), 2'400'000, /*has_long_units=*/true));
 }
 
+TEST(CapacityModelTest, ASeparateAudioTrackGainsNothingFromPrefixesOrLayers) {
+  const GroupLayout layout = MakeResources(1400).GetLayout();
+  StreamProfile profile{5e6, 0, 6, ViewerXor::kPrefix, 0, {.bits_per_second = 1e6}};
+  EXPECT_NEAR(ComputeStreamLoad(layout, profile).link_rate, 4e6 + 1.75e6, 1);
+  profile.audio.is_relayed = true;
+  EXPECT_NEAR(ComputeStreamLoad(layout, profile).link_rate, 4e6 + 2.75e6, 1);
+}
+
 TEST(CapacityModelTest, ReservesForTwoFaultsUnlessTheGroupSaysOne) {
   GroupResources resources{.scheme = ErasureScheme(12, 2), .link_mbit = 1400, .disk_mib_s = 1000, .utilization = 0.96};
-  const auto compute_efficiency = [&] {
-    const StreamLoad load = ComputeStreamLoad(resources.GetLayout(), {4e6, 0, 2, ViewerXor::kPrefix});
+  const auto compute_efficiency = [&](ViewerXor viewer_xor = ViewerXor::kPrefix) {
+    const StreamLoad load = ComputeStreamLoad(resources.GetLayout(), {4e6, 0, 2, viewer_xor});
     return ComputeMaxStreamCount(resources, load) * 4 / (12 * resources.link_mbit);
   };
   EXPECT_NEAR(compute_efficiency(), 0.527, 0.005);
+  EXPECT_NEAR(compute_efficiency(ViewerXor::kPrefixAndQ), 0.581, 0.005);
   resources.reserved_faults = 1;
   EXPECT_NEAR(compute_efficiency(), 0.749, 0.005);
 }

@@ -66,7 +66,7 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
           .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
-                      .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
+                      .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefixAndQ : ViewerXor::kNone,
                       .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0,
                       .audio = GetAudioProfile(title, ticket)},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),

@@ -19,7 +19,7 @@ struct CostModel {
     return costs;
   }
 
-  ViewerXor viewer_xor = ViewerXor::kPrefix;
+  ViewerXor viewer_xor = ViewerXor::kPrefixAndQ;
   bool has_mirrors = true;
 };
 

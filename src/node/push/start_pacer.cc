@@ -33,7 +33,7 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
       share_(pacer.GetPlayedShare(replica) *
              GetDegradedCost(replica.map.scheme,
                              std::min(ticket.mirror_level(), replica.map.scheme.GetMaxMirrorLevel()),
-                             ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
+                             ticket.has_prefix_xor() ? ViewerXor::kPrefixAndQ : ViewerXor::kNone,
                              pacer.GetLayout(replica).reserved_fault_count())
                  .transfer_count) {
   pacer_.total_share_ += share_;

@@ -1,0 +1,29 @@
+# The library viewer with two parities
+
+## Problem
+
+A viewer excluded one slot, and a unit had two sources. With two parities it must exclude two, and get around a second node that is only slow, without slowing 7+1.
+
+## Exclusions and requests
+
+The schedule has one exclusion for each parity. A request states the slots that its chain avoids, and the exclusions do not add to them. The first design took the union, but a node
+restarts a push whose plan has changed, so each new exclusion would have restarted the transfers that were nearly complete.
+
+A new fault ends the hold-down of every recovered slot, as it did with one parity. Otherwise a rolling restart would keep two slots excluded in a group that reserves for one.
+
+## Who finds the slow hop
+
+`viewer_failover_test.cc` has 24 viewers of a 6+2 group, and disks that take 5 s for a read. The group's own detection needs a completed read, so it comes too late for the first units.
+
+| Option | One node dead and a slow disk | Two slow disks |
+|---|---|---|
+| The viewer avoids a slot that was late for it, and else hedges through Q's slot without P's | 1 viewer stalled | 9 stalled |
+| And the sender asks the hops which of them waits for its disk or link, 1.5 s before the deadline (chosen) | 0 | 0 |
+
+The first guess was that a viewer would know the slow node, but it gets one unit of each stripe from that node, and in the first seconds most viewers have had none. Probing all nodes was rejected without a trial: a node
+with a slow disk answers at once. The viewer's part stays, because only it sees a sender whose path to the viewer is slow. The query costs nothing in a group with one parity, a late group, or one with two faults.
+
+## The Q prefix
+
+A viewer adds each unit, times its coefficient, to a second sum of one unit's length. The sender states the two coefficients in the first slice, so it may change its plan without telling the viewer in advance. There is no
+flag for it: the library is the only viewer with a prefix. With one parity, the sum is never computed.
