@@ -1,4 +1,4 @@
-stripecast_add_subdirectories(playback)
+stripecast_add_subdirectories(cache playback)
 stripecast_add_web_page(loader GetLoaderAssets)
 stripecast_add_web_page(player GetPlayerAssets node_modules/hls.js/dist/hls.min.js
                         node_modules/dashjs/dist/modern/umd/dash.all.min.js)

@@ -31,10 +31,12 @@ std::optional<ClientKey> AuthenticatePlayer(const Shard& shard, const HttpReques
 
 class GatewayImpl : public Gateway {
  public:
-  GatewayImpl(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers)
-      : pool_(runtime, keys, options, workers),
+  GatewayImpl(Runtime runtime, const GatewayHost& host, const KeyRing& keys, const GatewayOptions& options,
+              std::span<const Runtime> workers)
+      : monitor_(runtime, host, options),
+        pool_(runtime, keys, options, monitor_.capacity(), workers),
         response_budget_(options.max_playbacks_per_url),
-        status_reporter_(runtime, keys, options) {}
+        status_reporter_(runtime, keys, options, monitor_.capacity()) {}
 
   Result<> StartServers(const std::string& address) {
     for (const Shard& shard : pool_.shards()) {
@@ -61,6 +63,7 @@ class GatewayImpl : public Gateway {
   }
 
  private:
+  CapacityMonitor monitor_;
   ShardPool pool_;
   ResponseBudget response_budget_;
   StatusReporter status_reporter_;
@@ -76,8 +79,8 @@ Result<std::string> ResolveFreeAddress(Transport& transport, const std::string& 
 
 }  // namespace
 
-Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
-                                                std::span<const Runtime> workers) {
+Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const GatewayHost& host, const KeyRing& keys,
+                                                const GatewayOptions& options, std::span<const Runtime> workers) {
   if (const auto valid = ValidateServerName(options.name); !valid) return ForwardError(valid);
   if (options.headends.empty()) return MakeError(ErrorCode::kInvalidArgument, "the setting \"headends\" is required");
   if (options.takeover_reserve_mbit >= options.link_mbit) {
@@ -86,7 +89,7 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& 
   }
   const auto address = ResolveFreeAddress(runtime.transport, options.listen);
   if (!address) return ForwardError(address);
-  auto gateway = std::make_unique<GatewayImpl>(runtime, keys, options, workers);
+  auto gateway = std::make_unique<GatewayImpl>(runtime, host, keys, options, workers);
   if (const auto started = gateway->StartServers(*address); !started) return ForwardError(started);
   if (options.metrics_listen.empty()) return gateway;
   if (const auto started = gateway->StartMetricsServer(runtime, options.metrics_listen); !started)

@@ -1,5 +1,6 @@
 #include "gateway/player_call.h"
 
+#include "gateway/playback/playback_metrics.h"
 #include "protocol/json_fields.h"
 
 namespace stripecast {
@@ -19,7 +20,7 @@ struct PlayerCall::State {
 };
 
 PlayerCall::Counters::Counters(prometheus::Registry& registry)
-    : sent_bytes(GetCounter(registry, "gateway_sent_bytes_total", "Bytes of the responses to players.")),
+    : sent_bytes(GetSentByteCounter(registry)),
       refusals(GetCounter(registry, "gateway_refusals_total", "Requests that were refused for lack of capacity.")) {}
 
 PlayerCall::PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponder responder, Counters counters)
@@ -66,8 +67,11 @@ void PlayerCall::ReplyText(std::string content_type, std::string_view text) cons
 
 void PlayerCall::ReplyJson(const Json& body) const { ReplyText("application/json", SerializeJson(body)); }
 
-void PlayerCall::Fail(const ApiError& error) const {
-  if (error.code == ErrorCode::kResourceExhausted) state_->counters.refusals.Increment();
+void PlayerCall::Fail(ApiError error) const {
+  if (error.code == ErrorCode::kResourceExhausted) {
+    state_->counters.refusals.Increment();
+    if (error.retry_after == 0s) error.retry_after = kRefusalRetryDelay;
+  }
   SendResponse(EncodeApiResult(std::unexpected(error)));
 }
 

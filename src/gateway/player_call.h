@@ -34,7 +34,7 @@ class PlayerCall {
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
   void ReplyText(std::string content_type, std::string_view text) const;
   void ReplyJson(const Json& body) const;
-  void Fail(const ApiError& error) const;
+  void Fail(ApiError error) const;
   void Fail(std::unexpected<Error> error) const { Fail(ApiError{std::move(error.error())}); }
 
   // Returns a completion that passes a value to `handler` and answers an error itself.

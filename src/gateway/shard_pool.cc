@@ -2,14 +2,14 @@
 
 namespace stripecast {
 
-ShardPool::ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
+ShardPool::ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, GatewayCapacity& capacity,
                      std::span<const Runtime> workers)
     : keys_(keys),
-      link_budget_(options.link_mbit, options.takeover_reserve_mbit),
+      cache_(runtime.metrics, size_t{options.cache_mib} << 20),
       key_timer_(runtime.loop.CreateTimer([this] { DistributeKeys(); })) {
   for (const Runtime& worker : workers) {
     shards_.emplace_back(Runtime{worker.loop, worker.transport, runtime.metrics, worker.deleter}, keys, options,
-                         link_budget_);
+                         capacity, cache_);
   }
   DistributeKeys();
 }

@@ -9,11 +9,12 @@ namespace stripecast {
 
 // The playbacks of one event loop. Use it only on that loop.
 struct Shard {
-  Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
+  Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, GatewayCapacity& capacity,
+        UnitCache& cache)
       : runtime(worker),
         keys(std::move(initial_keys)),
         failover_urls(options.failover_urls),
-        playbacks(runtime, keys, options, link_budget),
+        playbacks(runtime, keys, options, capacity, cache),
         starter(runtime.loop, playbacks) {}
 
   Runtime runtime;
@@ -23,11 +24,12 @@ struct Shard {
   PlaybackStarter starter;
 };
 
-// Spreads a gateway's playbacks over worker loops, which receive, verify and extract the units. See journal/gateway.md.
+// Spreads a gateway's playbacks over worker loops, which share one cache. See journal/gateway-cache.md.
 class ShardPool {
  public:
-  // The arguments are those of Gateway::Start.
-  ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers);
+  // `capacity` must outlive the pool. The other arguments are those of Gateway::Start.
+  ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, GatewayCapacity& capacity,
+            std::span<const Runtime> workers);
 
   // Runs `task` on the shard that has the playbacks of the link `link_id`. Thread-safe.
   void PostTask(uint64_t link_id, Callback<Shard&> task);
@@ -38,7 +40,7 @@ class ShardPool {
   void DistributeKeys();
 
   const KeyRing& keys_;
-  LinkBudget link_budget_;
+  UnitCache cache_;
   std::deque<Shard> shards_;
   std::unique_ptr<Timer> key_timer_;
 };

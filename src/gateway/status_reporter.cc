@@ -3,6 +3,7 @@
 #include "auth/credentials.h"
 #include "gateway/playback/playback_metrics.h"
 #include "protocol/experience.h"
+#include "protocol/json_fields.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -18,8 +19,13 @@ uint32_t StatusReporter::RecentIncrease::SampleCounter(const prometheus::Counter
   return recent_count.GetCount(now);
 }
 
-StatusReporter::StatusReporter(Runtime runtime, const KeyRing& keys, const GatewayOptions& options)
-    : runtime_(runtime), keys_(keys), name_(options.name), timer_(runtime.loop.CreateTimer([this] { SendStatus(); })) {
+StatusReporter::StatusReporter(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
+                               GatewayCapacity& capacity)
+    : runtime_(runtime),
+      keys_(keys),
+      capacity_(capacity),
+      name_(options.name),
+      timer_(runtime.loop.CreateTimer([this] { SendStatus(); })) {
   for (const std::string& url : options.headends) headends_.push_back(HeadendClient::Create(runtime, {url}, ""));
   SendStatus();
 }
@@ -32,9 +38,18 @@ void StatusReporter::SendStatus() {
   status.set_stalled_viewers(static_cast<uint32_t>(GetStalledViewerGauge(metrics).Value()));
   status.set_recent_stall_count(stalls_.SampleCounter(GetStallCounter(metrics), runtime_.loop.Now()));
   status.set_recent_refusal_count(refusals_.SampleCounter(GetLinkRefusalCounter(metrics), runtime_.loop.Now()));
+  const GatewayCapacity::Status capacity = capacity_.GetStatus();
+  status.set_capacity_mbit(capacity.capacity_mbit);
+  status.set_reserved_mbit(capacity.reserved_mbit);
+  status.set_limiting_resource(std::string(capacity.limiting_resource));
+  const auto set_cluster_limit = [this, reserved_mbit = capacity.reserved_mbit](const ApiResult& answer) {
+    if (!answer) return;
+    const auto available_mbit = GetJsonField<double>(*answer, "available_mbit");
+    capacity_.SetClusterLimit(available_mbit ? std::optional(reserved_mbit + *available_mbit) : std::nullopt);
+  };
   for (const auto& headend : headends_) {
     headend->SetToken(IssueToken(keys_, Role::kBackend));
-    headend->Call({"PUT", "/v1/gateways/" + name_, ConvertMessageToJson(status), kReportInterval}, [](const auto&) {});
+    headend->Call({"PUT", "/v1/gateways/" + name_, ConvertMessageToJson(status), kReportInterval}, set_cluster_limit);
   }
 }
 

@@ -5,14 +5,16 @@
 #include "base/recent_counter.h"
 #include "client/api/headend_client.h"
 #include "gateway/gateway_options.h"
+#include "gateway/playback/gateway_capacity.h"
 
 namespace stripecast {
 
-// Sends a summary of the gateway's metrics to each head-end once a second, for the dashboard. Failures are ignored.
+// Sends a summary of the gateway's metrics to each head-end once a second. Their answers state what all
+// gateways together may still admit. Failures are ignored.
 class StatusReporter {
  public:
-  // `keys` must outlive the reporter.
-  StatusReporter(Runtime runtime, const KeyRing& keys, const GatewayOptions& options);
+  // `keys` and `capacity` must outlive the reporter.
+  StatusReporter(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, GatewayCapacity& capacity);
 
  private:
   struct RecentIncrease {
@@ -27,6 +29,7 @@ class StatusReporter {
 
   Runtime runtime_;
   const KeyRing& keys_;
+  GatewayCapacity& capacity_;
   std::string name_;
   std::vector<std::unique_ptr<HeadendClient>> headends_;
   RecentIncrease stalls_;

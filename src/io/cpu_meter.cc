@@ -18,6 +18,7 @@
 
 #include "base/checksum.h"
 #include "base/hash.h"
+#include "io/cgroup.h"
 #include "io/io_threads.h"
 #include "io/thread_cpu_time.h"
 
@@ -103,19 +104,12 @@ double ReadQuota(const fs::path& directory) {
 
 // Replaces the pool of `sample` with the tightest quota of the process's cgroup and its ancestors, if that is smaller.
 void ApplyQuotas(CpuSample& sample) {
-  std::ifstream file("/proc/self/cgroup");
-  for (std::string id, controllers, group;
-       std::getline(file, id, ':') && std::getline(file, controllers, ':') && std::getline(file, group);) {
-    if (!controllers.empty() && !controllers.contains("cpu")) continue;
-    fs::path directory = fs::path("/sys/fs/cgroup") / controllers;
-    for (const fs::path& component : fs::path(group)) {
-      directory /= component.relative_path();
-      const double core_count = ReadQuota(directory);
-      struct stat status{};
-      if (core_count <= 0 || core_count >= sample.pool_core_count || stat(directory.c_str(), &status) != 0) continue;
-      sample.pool_core_count = core_count;
-      sample.pool_id = status.st_ino;
-    }
+  for (const fs::path& directory : ListCgroupDirectories("cpu")) {
+    const double core_count = ReadQuota(directory);
+    struct stat status{};
+    if (core_count <= 0 || core_count >= sample.pool_core_count || stat(directory.c_str(), &status) != 0) continue;
+    sample.pool_core_count = core_count;
+    sample.pool_id = status.st_ino;
   }
 }
 

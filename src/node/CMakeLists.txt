@@ -1,2 +1,2 @@
-stripecast_add_subdirectories(membership positions storage scheduling reconstruction push http)
-stripecast_add_library(node DEPENDS stripecast_node_http)
+stripecast_add_subdirectories(membership positions storage scheduling reconstruction push http gateway)
+stripecast_add_library(node DEPENDS stripecast_node_gateway)

@@ -4,6 +4,7 @@
 
 #include "io/http/http.h"
 #include "node/cpu_monitor.h"
+#include "node/gateway/gateway_service.h"
 #include "node/http/unit_service.h"
 #include "node/push/viewer_service.h"
 #include "node/storage/storage_service.h"
@@ -83,6 +84,8 @@ class NodeImpl final : public Node {
         {GetContext(), runtime_.loop, *membership_, directory_, marker_log_, *store_, *data_path_});
     viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
     unit_service_ = UnitService::Create(viewer_service_->context(), marker_log_);
+    gateway_service_ = std::make_unique<GatewayService>(unit_service_->GetRequestContext(), marker_log_);
+    viewer_service_->SetGatewayHandler(std::bind_front(&GatewayService::AddConnection, gateway_service_.get()));
     membership_->Start([this] {
       proto::NodeStatus status;
       *status.mutable_delivery() = viewer_service_->GetStatus();
@@ -128,6 +131,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<StorageService> storage_service_;
   std::unique_ptr<ViewerService> viewer_service_;
   std::unique_ptr<UnitService> unit_service_;
+  std::unique_ptr<GatewayService> gateway_service_;
   Lifetime lifetime_;
 };
 

@@ -118,13 +118,12 @@ class Configurator:
         return self._configure_daemon("node", node, settings | list_listen_settings(node))
 
     def configure_gateway(self, gateway: Server, headends: list[Server]) -> Command:
-        link_mbit, gateway_count = self._shape.gateway_link_mbit, self._shape.gateways
         settings = {
             "listen": gateway.get_endpoint(HTTP_PORT),
             "key_file": self._directory / f"gateway-{KEY_FILE_NAME}",
             "headends": [headend.get_endpoint(HTTP_PORT) for headend in headends],
-            "link_mbit": link_mbit,
-            "takeover_reserve_mbit": link_mbit / gateway_count if gateway_count > 1 else 0,
+            "link_mbit": self._shape.gateway_link_mbit,
+            "cache_mib": int(self._shape.gateway_cache_mib),
         }
         return self._configure_daemon("gateway", gateway, settings)
 

@@ -5,11 +5,6 @@ from tools.scenario_file import Scenario, ScenarioError
 
 def reject_missing_features(scenario: Scenario) -> None:
     cluster = scenario.cluster
-    if cluster.gateway_cache_mib:
-        raise ScenarioError(
-            f"cannot run {scenario.name}: cluster.gateway_cache_mib={cluster.gateway_cache_mib:g} needs a gateway"
-            " cache, which this release does not have; remove the key"
-        )
     if cluster.nodes_per_host > cluster.groups:
         raise ScenarioError(
             f"cannot run {scenario.name}: cluster.nodes_per_host={cluster.nodes_per_host} puts two slots of a group in"

@@ -1,13 +1,20 @@
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "cli/daemon/daemon.h"
 #include "gateway/gateway.h"
+#include "io/cgroup.h"
 #include "protocol/address.h"
 
 namespace stripecast {
 namespace {
+
+// The default cache holds what the link carries in this time, within a share of the memory.
+constexpr Duration kDefaultCacheDuration = 4s;
+constexpr double kMaxDefaultCacheShare = 0.25;
+constexpr uint32_t kMinDefaultCacheMib = 64;
 
 void CompleteGatewayOptions(GatewayOptions& options) {
   CheckRequiredKey("headends", options.headends.empty());
@@ -17,6 +24,11 @@ void CompleteGatewayOptions(GatewayOptions& options) {
     options.name = fmt::format("{}-{}", host.nodename, options.listen.substr(options.listen.rfind(':') + 1));
   }
   GetValueOrThrow(ValidateServerName(options.name));
+  if (options.cache_mib == 0) {
+    const double link_bytes = options.link_mbit * 1e6 / 8 * ToSeconds(kDefaultCacheDuration);
+    const double byte_count = std::min(link_bytes, kMaxDefaultCacheShare * static_cast<double>(ReadMemoryLimit()));
+    options.cache_mib = std::max(static_cast<uint32_t>(byte_count / (1 << 20)), kMinDefaultCacheMib);
+  }
 }
 
 void ServeGateway(Daemon& daemon, GatewayOptions options) {
@@ -28,7 +40,9 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
     systems.push_back(GetValueOrThrow(SystemRuntime::Create(tls, /*shares_ports=*/true)));
     workers.push_back(systems.back()->GetRuntime());
   }
-  const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), daemon.GetKeys(), options, workers));
+  const std::unique_ptr<CpuMeter> cpu_meter = daemon.GetSystem().CreateCpuMeter();
+  const GatewayHost host{*cpu_meter, static_cast<uint64_t>(sysconf(_SC_OPEN_MAX))};
+  const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), host, daemon.GetKeys(), options, workers));
   std::vector<std::jthread> threads;
   for (const auto& system : systems) {
     threads.emplace_back([&system](const std::stop_token& stop_token) {

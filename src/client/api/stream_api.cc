@@ -144,6 +144,17 @@ void StreamApi::RenewActiveStream(StreamId id, uint64_t resume_epoch, Callback<A
   RequestGrant(client_, MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/false), std::move(done));
 }
 
+void StreamApi::RenewPlayback(StreamId id, uint64_t resume_epoch, RenewalOptions options,
+                              Callback<AdmissionResult> done) {
+  ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/false);
+  request.body["is_stopping"] = options.is_stopping;
+  request.body["link_signed_unix_ms"] = options.link_signed_unix_ms;
+  if (options.report_sequence) request.body["report_sequence"] = *options.report_sequence;
+  request.is_aborted = std::move(options.is_aborted);
+  if (!options.may_restart) return RequestGrant(client_, std::move(request), std::move(done));
+  RequestConditionally(client_, id, std::move(request), std::move(done));
+}
+
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
                                Callback<AdmissionResult> done) {
   ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/true);

@@ -52,6 +52,15 @@ struct TakeoverOptions {
   std::function<bool()> is_aborted;  // See ApiRequest.
 };
 
+// For the playback of a signed URL; see TakeoverOptions.
+struct RenewalOptions {
+  bool may_restart = false;  // Otherwise it fails with kSupersededRequest for a stopped stream.
+  bool is_stopping = false;
+  std::optional<uint64_t> report_sequence;
+  int64_t link_signed_unix_ms = 0;
+  std::function<bool()> is_aborted;
+};
+
 struct Admission : StreamGrant {
   double bits_per_second = 0;  // The rendition's mean bitrate.
   uint32_t rendition_count = 0;
@@ -86,6 +95,8 @@ class StreamApi {
   void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
   // As RenewStream without `is_takeover`, but fails with kSupersededRequest instead of restarting a stopped stream.
   void RenewActiveStream(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done);
+  // RenewStream or RenewActiveStream. It fences no ticket, so several gateways may serve the playback meanwhile.
+  void RenewPlayback(StreamId id, uint64_t resume_epoch, RenewalOptions options, Callback<AdmissionResult> done);
   // RenewStream with `is_takeover`.
   void TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);

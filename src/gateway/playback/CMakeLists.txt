@@ -1,2 +1,2 @@
-stripecast_add_library(gateway_playback DEPENDS stripecast_client_api stripecast_packaging stripecast_viewer
+stripecast_add_library(gateway_playback DEPENDS stripecast_client_api stripecast_gateway_cache stripecast_packaging
                        TEST_DEPENDS stripecast_simulation)

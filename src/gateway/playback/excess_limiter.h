@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/token_bucket.h"
-#include "gateway/playback/link_budget.h"
+#include "gateway/playback/gateway_capacity.h"
 
 namespace stripecast {
 
@@ -9,9 +9,9 @@ namespace stripecast {
 // until the link has paid for it, so competing playbacks take turns. Not thread-safe.
 class ExcessLimiter {
  public:
-  // `link_budget` must outlive the limiter.
-  ExcessLimiter(LinkBudget& link_budget, TimePoint now)
-      : link_budget_(link_budget),
+  // `capacity` must outlive the limiter.
+  ExcessLimiter(GatewayCapacity& capacity, TimePoint now)
+      : capacity_(capacity),
         reserved_seeks_(kReservedSeeksPerSecond, kReservedSeekBurst, now),
         transfers_(kMaxTransfersPerSecond, kMaxTransferBurst, now) {}
 
@@ -25,7 +25,7 @@ class ExcessLimiter {
   }
   // Accounts for a transfer that has already happened.
   void ChargeTransfer(uint64_t byte_count, TimePoint now) {
-    next_time_ = std::max(next_time_, link_budget_.ChargeSpareCapacity(byte_count, now));
+    next_time_ = std::max(next_time_, capacity_.ChargeSpareCapacity(byte_count, now));
   }
   // Occasional seeks are part of the reservation. Returns false if the caller must wait until GetNextSeekTime().
   bool TryAcquireSeek(uint64_t byte_count, TimePoint now) {
@@ -47,7 +47,7 @@ class ExcessLimiter {
   static constexpr double kMaxTransfersPerSecond = 60;
   static constexpr double kMaxTransferBurst = 200;
 
-  LinkBudget& link_budget_;
+  GatewayCapacity& capacity_;
   TokenBucket reserved_seeks_;
   TokenBucket transfers_;
   TimePoint next_time_;

@@ -9,8 +9,8 @@ constexpr TimePoint kStart(1h);
 constexpr uint64_t kOneMbit = 125'000;
 
 TEST(ExcessLimiterTest, GreedyPlaybacksShareOnlyTheUnreservedRateEqually) {
-  LinkBudget budget(100, 0);
-  const auto reservation = budget.ReserveBitrate(80'000'000, /*is_new_playback=*/true).value();
+  GatewayCapacity budget({.link_mbit = 100}, 0);
+  const auto reservation = budget.ReservePlayback(80'000'000, GatewayCapacity::Claimant::kNewPlayback).value();
   std::array limiters{ExcessLimiter(budget, kStart), ExcessLimiter(budget, kStart)};
   std::array<int, 2> mbit_counts{};
   for (Duration elapsed{}; elapsed < 100s; elapsed += 1ms) {
@@ -22,7 +22,7 @@ TEST(ExcessLimiterTest, GreedyPlaybacksShareOnlyTheUnreservedRateEqually) {
 }
 
 TEST(ExcessLimiterTest, OccasionalSeeksNeedNoSpareCapacity) {
-  LinkBudget budget(1, 0);
+  GatewayCapacity budget({.link_mbit = 1}, 0);
   ExcessLimiter limiter(budget, kStart);
   ASSERT_TRUE(limiter.TryAcquireTransfer(100 * kOneMbit, kStart));
   int seek_count = 0;

@@ -3,9 +3,11 @@
 #include <bit>
 
 #include "auth/credentials.h"
+#include "auth/track_mask.h"
 #include "client/api/catalog_api.h"
 #include "protocol/rendition_info.h"
 #include "protocol/title_name.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
@@ -40,24 +42,26 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
 void PlaybackStarter::SetTitle(Start& start, const proto::TitleInfo& title) const {
   start.title = title;
   const auto known = adaptivities_.find({title.title_id(), title.version()});
-  start.adaptivity =
-      known != adaptivities_.end() ? known->second : Adaptivity{.is_adaptive = true, .has_separate_audio = true};
+  start.adaptivity = known != adaptivities_.end()
+                         ? known->second
+                         : Adaptivity{.is_adaptive = true, .has_separate_audio = !HasTracks(title)};
 }
 
 void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result) {
   if (start->lookup_result) start->lookup_result = result;
   if (--start->pending_lookup_count > 0) return;
   if (!start->lookup_result) return start->done(MakeRetryable(ForwardError(start->lookup_result)));
-  if (*start->options.is_aborted) return start->done(MakeAbortError());
+  if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
   if (start->claims.stream_id() != 0) return LookUpStream(start);
   const bool may_reuse = start->options.is_for_manifest && start->claims.link().max_streams() != 0;
   Playback* unused = may_reuse ? table_.FindUnusedPlayback(start->claims.link()) : nullptr;
   if (unused != nullptr && unused->claims().title_version() == start->title.version()) {
-    return unused->OpenFiles(start->options.is_aborted, [start, unused](const Retryable<PresentationFiles*>& files) {
-      files ? start->done(StartedPlayback{unused->claims(), **files}) : start->done(std::unexpected(files.error()));
+    return unused->OpenMedia(start->options.is_aborted, [start, unused](const Result<PlaybackMedia*>& media) {
+      media ? start->done(StartedPlayback{unused->claims(), (*media)->files})
+            : start->done(MakeRetryable(ForwardError(media)));
     });
   }
-  RequestAdmission(start, /*is_new_playback=*/true);
+  RequestAdmission(start, Claimant::kNewPlayback);
 }
 
 void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
@@ -77,19 +81,20 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
       return start->done(
           MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
     }
-    if (*start->options.is_aborted) return start->done(MakeAbortError());
+    if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
     if (is_revoked) {
       start->claims.clear_stream_id();
       start->start_time = FromSeconds(stream->position_s());
-      return RequestAdmission(start, /*is_new_playback=*/true);
+      return RequestAdmission(start, Claimant::kNewPlayback);
     }
     start->viewer_epoch = stream->viewer_epoch();
-    table_.DisconnectStream(id);
-    RequestAdmission(start, /*is_new_playback=*/stream->state() == "stopped");
+    table_.ReleaseStream(id);
+    RequestAdmission(start, stream->state() == "stopped" ? Claimant::kNewPlayback : Claimant::kAdmittedPlayback);
   });
 }
 
-Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder ladder, bool is_new_playback) {
+Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder ladder, proto::Ticket::Delivery delivery,
+                                                         Claimant claimant) {
   start.reservation = {};
   for (;; ladder.erase(ladder.begin())) {
     RenditionMask renditions = 0;
@@ -98,29 +103,36 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
     const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? audio->first : 0;
     start.claims.set_renditions(renditions);
     start.claims.set_reserved_bits_per_second(static_cast<uint64_t>(ladder.begin()->first + audio_rate));
-    auto reservation = table_.ReserveGateway(start.claims, is_new_playback, /*is_last_attempt=*/ladder.size() == 1);
+    const auto bits_per_second =
+        static_cast<uint64_t>(GetGatewayShare(delivery) * (ladder.begin()->first + audio_rate));
+    auto reservation = table_.ReserveGateway(start.claims.link().link_id(), bits_per_second, claimant,
+                                             /*is_last_attempt=*/ladder.size() == 1);
     if (reservation) {
       start.reservation = std::move(*reservation);
       return ladder.begin()->second;
     }
-    if (ladder.size() == 1) return std::unexpected(reservation.error());
+    if (ladder.size() == 1) return MakeRetryable(ForwardError(reservation));
   }
 }
 
-void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback) {
+void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Claimant claimant) {
   Ladder ladder;
   for (const proto::RenditionInfo& rendition : start->title.renditions()) {
     ladder.emplace(GetMeanBitrate(rendition), ladder.size());
   }
   // OpenPlayback reserves the renditions of a deleted title.
   const Retryable<RenditionIndex> rendition =
-      start->title_error ? 0 : ReserveLadder(*start, std::move(ladder), is_new_playback);
+      start->title_error
+          ? 0
+          : ReserveLadder(*start, std::move(ladder),
+                          start->options.is_direct ? proto::Ticket::DIRECT : proto::Ticket::GATEWAY, claimant);
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
+  start->claimant = claimant;
+  start->adaptivity.is_direct = start->options.is_direct;
   const proto::PlaybackClaims& claims = start->claims;
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
-  start->adaptivity.is_direct = start->options.is_direct;
   const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
   if (claims.stream_id() != 0) {
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
@@ -132,6 +144,7 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
                    .title_version = start->title.version(),
                    .start_time = std::min(start->start_time, duration),
                    .account = claims.link().account(),
+                   .has_prefix_xor = false,
                    .adaptivity = start->adaptivity,
                    .link_id = claims.link().link_id(),
                    .max_streams = claims.link().max_streams(),
@@ -146,7 +159,7 @@ void PlaybackStarter::RestartIfReplaced(const std::shared_ptr<Start>& start, con
     if (!location) return start->done(MakeRetryable(ForwardError(location)));
     if (location->title().version() == start->title.version()) return start->done(std::unexpected(error));
     SetTitle(*start, location->title());
-    RequestAdmission(start, /*is_new_playback=*/true);
+    RequestAdmission(start, Claimant::kNewPlayback);
   };
   CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
 }
@@ -156,13 +169,17 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
     return RestartIfReplaced(start, admission.error());
   }
   if (!admission) return start->done(std::unexpected(admission.error()));
-  if (*start->options.is_aborted) return start->done(MakeAbortError());
+  if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
   const Result<proto::Ticket> ticket = ReadUnverifiedTicket(admission->ticket);
   if (!ticket) return start->done(MakeRetryable(ForwardError(ticket)));
-  // The grant may have fewer renditions than the title, or be for its previous version.
+  // The grant may have fewer renditions than the title, or be for its previous version. A playback lists all of its
+  // ticket's tracks, so they count as one rendition.
   Ladder ladder;
   for (const auto& grant : admission->renditions) ladder.emplace(grant.bits_per_second(), grant.rendition());
-  const Retryable<RenditionIndex> rendition = ReserveLadder(*start, std::move(ladder), /*is_new_playback=*/false);
+  if (HasTracks(*ticket)) ladder = {{admission->bits_per_second, ticket->rendition()}};
+  const bool is_downgraded = start->options.is_direct && ticket->delivery() != proto::Ticket::DIRECT;
+  const Retryable<RenditionIndex> rendition = ReserveLadder(
+      *start, std::move(ladder), ticket->delivery(), is_downgraded ? start->claimant : Claimant::kAdmittedPlayback);
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
   proto::PlaybackClaims& claims = start->claims;
@@ -174,29 +191,42 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   const WallTime end_time = loop_.GetWallTime() + duration + kPlaybackGracePeriod;
   claims.set_expiry_unix_s(std::max<int64_t>(claims.link().expiry_unix_s(), end_time.time_since_epoch() / 1s));
 
+  AddGrantToClaims(*admission, claims);
+
   Playback& playback = table_.GetPlayback(claims);
   playback.set_is_unused(start->options.is_for_manifest);
-  playback.AdoptAdmission(*admission, std::move(start->reservation));
   const bool has_all_renditions = std::cmp_equal(std::popcount(claims.renditions()), admission->rendition_count);
-  playback.OpenNewPlayback(
-      start->options.is_aborted, [this, start, &playback, has_all_renditions, index = *rendition,
-                                  media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
-        if (!files) return start->done(std::unexpected(files.error()));
-        const TitleVersion version{start->claims.title_id(), start->claims.title_version()};
-        if (!adaptivities_.contains(version) && (has_all_renditions || (*files)->HasAudioAboveLowestRendition())) {
-          adaptivities_[version] = {.is_adaptive = true,
-                                    .has_separate_audio = (*files)->HasSeparateAudio(),
-                                    .needs_any_two_renditions = (*files)->HasAudioAboveLowestRendition()};
-        }
-        // With two renditions, the lowest is also the second highest.
-        if ((*files)->HasAudioAboveLowestRendition() && !start->adaptivity.needs_any_two_renditions &&
-            std::popcount(start->claims.renditions()) > 2) {
-          start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
-          return LookUpStream(start);  // The resume replaces the reservation.
-        }
-        const Duration start_time = (*files)->presentation().renditions[index]->ConvertToPresentationTime(media_time);
-        start->done(StartedPlayback{playback.claims(), **files, start_time});
-      });
+  playback.Start(*admission, std::move(start->reservation), start->options.is_aborted,
+                 [this, start, &playback, has_all_renditions, has_tracks = HasTracks(*ticket),
+                  media_time = admission->start_time](const Result<PlaybackMedia*>& media) {
+                   if (!media) return start->done(MakeRetryable(ForwardError(media)));
+                   PresentationFiles& files = (*media)->files;
+                   // Head-ends cannot tell that a title is MPEG-TS.
+                   if (start->options.is_direct && !files.presentation().AllowsDirectDelivery()) {
+                     start->options.is_direct = false;
+                     return LookUpStream(start);
+                   }
+                   if (!has_tracks && LearnAudioNeeds(*start, files, has_all_renditions))
+                     return LookUpStream(start);  // The resume replaces the reservation.
+                   start->done(StartedPlayback{playback.claims(), files,
+                                               (*media)->GetTimingRendition().ConvertToPresentationTime(media_time)});
+                 });
+}
+
+bool PlaybackStarter::LearnAudioNeeds(Start& start, PresentationFiles& files, bool has_all_renditions) {
+  const TitleVersion version{start.claims.title_id(), start.claims.title_version()};
+  const bool needs_any_two_renditions = files.HasAudioAboveLowestRendition();
+  if (!adaptivities_.contains(version) && (has_all_renditions || needs_any_two_renditions)) {
+    adaptivities_[version] = {.is_adaptive = true,
+                              .has_separate_audio = files.HasSeparateAudio(),
+                              .needs_any_two_renditions = needs_any_two_renditions};
+  }
+  // With two renditions, the lowest is also the second highest.
+  if (!needs_any_two_renditions || start.adaptivity.needs_any_two_renditions ||
+      std::popcount(start.claims.renditions()) <= 2)
+    return false;
+  start.adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
+  return true;
 }
 
 }  // namespace stripecast

@@ -39,12 +39,16 @@ class PlaybackStarter {
   void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartOptions options, StartCallback done);
 
  private:
+  using Claimant = GatewayCapacity::Claimant;
+  using TitleVersion = std::pair<uint64_t, uint64_t>;  // A title id and a version.
+
   struct Start {
     proto::PlaybackClaims claims;
     proto::TitleInfo title;
     std::optional<Error> title_error;  // `title` is empty, since it was deleted. A reserved stream still resumes.
     Adaptivity adaptivity;
     GatewayReservation reservation;
+    Claimant claimant = Claimant::kNewPlayback;
     StartOptions options;
     uint64_t viewer_epoch = 0;  // Of a resumed stream.
     Duration start_time{};      // Of a new stream.
@@ -56,14 +60,17 @@ class PlaybackStarter {
   using Ladder = std::multimap<double, RenditionIndex, std::greater<>>;
 
   // Reserves the gateway for as much of `ladder` as fits, and notes that in the claims. Returns the highest rendition.
-  Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, bool is_new_playback);
+  Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, proto::Ticket::Delivery delivery,
+                                          Claimant claimant);
   void SetTitle(Start& start, const proto::TitleInfo& title) const;
   void FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result);
   void LookUpStream(const std::shared_ptr<Start>& start);
-  void RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback);
+  void RequestAdmission(const std::shared_ptr<Start>& start, Claimant claimant);
   // Admits the title's current version if it is not the one that was looked up, and otherwise fails with `error`.
   void RestartIfReplaced(const std::shared_ptr<Start>& start, const ApiError& error);
   void OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission);
+  // Notes which interleaved renditions the title's audio needs. Returns true if `start` has reserved too little.
+  bool LearnAudioNeeds(Start& start, PresentationFiles& files, bool has_all_renditions);
 
   EventLoop& loop_;
   PlaybackTable& table_;

@@ -52,30 +52,6 @@ bool PresentationFiles::HasSeparateAudio() {
   return false;
 }
 
-bool PresentationFiles::HasCommonAudio() {
-  const auto get_units = [](const Segment& segment) { return std::pair(segment.first_unit, segment.last_unit); };
-  const RenditionIndex lowest = presentation_.FindLowestRendition();
-  const std::vector<SegmentList>& lowest_tracks = presentation_.renditions[lowest]->tracks;
-  for (const RenditionIndex rendition : presentation_.ListRenditions()) {
-    const std::vector<SegmentList>& tracks = presentation_.renditions[rendition]->tracks;
-    if (tracks.size() != lowest_tracks.size()) return false;
-    for (TrackIndex track = kVideoTrack + 1; track < tracks.size(); ++track) {
-      if (!HasSameAudio({lowest, track}, rendition) ||
-          !std::ranges::equal(tracks[track].segments, lowest_tracks[track].segments, {}, get_units, get_units)) {
-        return false;
-      }
-    }
-  }
-  return true;
-}
-
-bool PresentationFiles::HasAllSubtitles(RenditionIndex rendition) const {
-  const std::vector<std::string>& digests = presentation_.renditions[rendition]->subtitle_digests;
-  return std::ranges::all_of(presentation_.renditions, [&digests](const auto& other) {
-    return !other || other->subtitle_digests.empty() || other->subtitle_digests == digests;
-  });
-}
-
 bool PresentationFiles::HasAudioAboveLowestRendition() const {
   const RenditionIndex lowest = presentation_.FindLowestRendition();
   return std::ranges::any_of(presentation_.ListAudioTracks(),

@@ -56,10 +56,6 @@ class PresentationFiles {
   bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);
   // Returns whether some rendition lacks a listed audio track.
   bool HasSeparateAudio();
-  // Returns whether all renditions have the same audio segments under the same track indexes.
-  bool HasCommonAudio();
-  // Returns whether every rendition has either the subtitle tracks of `rendition` or none.
-  [[nodiscard]] bool HasAllSubtitles(RenditionIndex rendition) const;
   // Returns whether the lowest rendition lacks a listed audio track.
   [[nodiscard]] bool HasAudioAboveLowestRendition() const;
 

@@ -21,8 +21,13 @@ inline std::unexpected<ApiError> MakeRetryable(std::unexpected<Error> error, Dur
 using AbortFlag = std::shared_ptr<const std::atomic<bool>>;
 
 // The answer to a request whose player has probably given up.
-inline std::unexpected<ApiError> MakeAbortError() {
-  return MakeRetryable(MakeError(ErrorCode::kUnavailable, "the request's connection has ended before its response"));
+inline std::unexpected<Error> MakeAbortError() {
+  return MakeError(ErrorCode::kUnavailable, "the request's connection has ended before its response");
+}
+
+inline std::unexpected<Error> MakeUrlLimitError(uint32_t max_playbacks_per_url) {
+  return MakeError(ErrorCode::kResourceExhausted, "the URL already has {} playbacks; issue one URL for each viewer",
+                   max_playbacks_per_url);
 }
 
 }  // namespace stripecast

@@ -14,14 +14,11 @@ const proto::SegmentIndex* FindSegmentIndex(const proto::PlaybackClaims& claims,
 
 void AddSegmentIndexes(const Presentation& presentation, proto::PlaybackClaims& claims) {
   claims.set_video_timescale(presentation.ChooseVideoTimescale());
-  claims.set_subtitle_count(presentation.ListSubtitles().size());
+  claims.set_duration_s(std::chrono::ceil<std::chrono::seconds>(presentation.GetDuration()).count());
   for (const RenditionIndex rendition : presentation.ListRenditions()) {
     proto::SegmentIndex& index = *claims.add_segment_indexes();
     index.set_rendition(rendition);
     index.set_checksum(presentation.renditions[rendition]->segment_checksum);
-    for (const SegmentList& track : presentation.renditions[rendition]->tracks) {
-      index.add_segment_counts(track.segments.size());
-    }
   }
 }
 
@@ -37,13 +34,6 @@ Result<> CheckSegmentIndexes(const Presentation& presentation, const proto::Play
     }
   }
   return {};
-}
-
-std::optional<uint32_t> FindSegmentCount(const proto::PlaybackClaims& claims, TrackLocation location) {
-  if (claims.segment_indexes().empty()) return std::nullopt;
-  const proto::SegmentIndex* index = FindSegmentIndex(claims, location.rendition);
-  const bool has_track = index != nullptr && std::cmp_less(location.track, index->segment_counts_size());
-  return has_track ? index->segment_counts(static_cast<int>(location.track)) : 0;
 }
 
 }  // namespace stripecast

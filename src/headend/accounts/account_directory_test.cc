@@ -359,18 +359,6 @@ TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) 
   EXPECT_EQ(CountReservations(), 0);
 }
 
-TEST_F(AccountTest, APlayerWithoutReportsKeepsItsReservationForOnePauseWithoutConnections) {
-  ReportPosition(AdmitWithLink(SignLink()).value(), {});  // It has fetched only playlists.
-  ReportPosition(AdmitWithLink(SignLink()).value(),
-                 {.generation = 1, .media_time = std::nullopt, .download_state = proto::DOWNLOAD_STATE_STARTED});
-  world.RunFor(35s);
-  EXPECT_EQ(CountReservations(), 1);
-  world.RunFor(28min + 25s);
-  EXPECT_EQ(CountReservations(), 1);
-  world.RunFor(3min);
-  EXPECT_EQ(CountReservations(), 0);
-}
-
 TEST_F(AccountTest, ALimitRevokesAFinishedDownloadBeforeAnOlderStream) {
   const Admission oldest = StartViewer(3);
   const Admission finished = StartViewer(3);
@@ -427,9 +415,8 @@ TEST_F(AccountTest, ADownloadStateOutlastsTakeoversButNoResumeOrRelease) {
   const Admission admission = AdmitWithLink(SignLink()).value();
   ReportDownload(admission, proto::DOWNLOAD_STATE_FINISHED);
   EXPECT_EQ(TakeOverStream(admission).value().download_state, proto::DOWNLOAD_STATE_FINISHED);
-  world.RunFor(5min);
-  EXPECT_EQ(CountReservations(), 1);
-  world.RunFor(30min);
+  world.RunFor(40s);
+  EXPECT_EQ(CountReservations(), 0);
   const Admission readmitted = TakeOverStream(admission).value();
   EXPECT_EQ(readmitted.download_state, proto::DOWNLOAD_STATE_NONE);
   ReportDownload(readmitted, proto::DOWNLOAD_STATE_FINISHED);

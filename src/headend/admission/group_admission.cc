@@ -126,9 +126,8 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
-  if (const auto resource = record.viewer().is_stopping()
-                                ? std::nullopt
-                                : TryReplaceStream(GetStreamId(record), reservation, resources)) {
+  if (const auto resource =
+          record.viewer().is_stopping() ? std::nullopt : TryReserveStream(record, reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
     }
@@ -155,6 +154,17 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     }
     done(std::move(stored));
   });
+}
+
+std::optional<Resource> GroupAdmission::TryReserveStream(const proto::StreamRecord& record,
+                                                         const Reservation& reservation,
+                                                         const GroupResources& resources) {
+  const TimePoint now = context_.loop.Now();
+  if (FindReservation(GetStreamId(record)) == nullptr && returning_viewers_.Blocks(record, now))
+    return ComputeLoadShare(resources, table_.load()).resource;
+  const std::optional<Resource> resource = TryReplaceStream(GetStreamId(record), reservation, resources);
+  returning_viewers_.RecordDecision(record, /*is_admitted=*/!resource, now);
+  return resource;
 }
 
 std::optional<Resource> GroupAdmission::TryReplaceStream(StreamId id, const Reservation& reservation,

@@ -5,6 +5,7 @@
 #include "headend/admission/recovery_pacer.h"
 #include "headend/admission/refusal_log.h"
 #include "headend/admission/reservation_tracker.h"
+#include "headend/admission/returning_viewers.h"
 #include "headend/admission/start_queue.h"
 #include "headend/placement/demand_source.h"
 #include "headend/streams/stream_router.h"
@@ -49,6 +50,9 @@ class GroupAdmission {
   // As TryAddStream, with the capacity that stream `id` already has.
   std::optional<Resource> TryReplaceStream(StreamId id, const Reservation& reservation,
                                            const GroupResources& resources);
+  // As TryReplaceStream, in the order that ReturningViewers gives.
+  std::optional<Resource> TryReserveStream(const proto::StreamRecord& record, const Reservation& reservation,
+                                           const GroupResources& resources);
   Refusal MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources);
   Task<Manifest> FetchManifest(ReplicaId replica_id);
   // Returns how many streams fit if those of the table have `load`, and the load of one.
@@ -58,6 +62,7 @@ class GroupAdmission {
   void StoreRecord(proto::StreamRecord record, RecordCompletion done);
 
   StreamContext context_;
+  ReturningViewers returning_viewers_;
   GroupIndex group_;
   PositionQuorum& quorum_;
   ReservationTable table_;

@@ -215,9 +215,7 @@ void ReservationTracker::FinishPollRound() {
 Task<> ReservationTracker::ReadPauseState(StreamId id) {
   auto record = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
   if (!record) co_return {};
-  // A player without reports may have paused at any time since its gateway last saw a request.
-  const bool may_be_paused = record->is_paused() || record->download_state() != proto::DOWNLOAD_STATE_NONE;
-  if (may_be_paused && HasReservation(*record, group_)) {
+  if (record->is_paused() && HasReservation(*record, group_)) {
     table_.RecordConnection(id, /*is_paused=*/true);
   } else {
     table_.EndPause(id);

@@ -59,7 +59,21 @@ void GatewayRegistry::HandleHeartbeat(const ApiCall& call) {
                                name, gateways_.size()));
   }
   if (gateways_.insert_or_assign(name, Heartbeat{std::move(status), loop_.Now()}).second) timer_->StartAfter(0s);
-  call.Reply(Json::object());
+  const std::optional<double> available_mbit = ComputeAvailableMbit();
+  call.Reply(available_mbit ? Json{{"available_mbit", *available_mbit}} : Json::object());
+}
+
+std::optional<double> GatewayRegistry::ComputeAvailableMbit() const {
+  if (gateways_.size() < 2) return std::nullopt;
+  double available_mbit = 0;
+  double max_capacity_mbit = 0;
+  for (const auto& [name, heartbeat] : gateways_) {
+    // The reserve is in use, or this head-end has not yet heard of every gateway.
+    if (!IsLive(name) || heartbeat.status.capacity_mbit() == 0) return std::nullopt;
+    available_mbit += heartbeat.status.capacity_mbit() - heartbeat.status.reserved_mbit();
+    max_capacity_mbit = std::max(max_capacity_mbit, heartbeat.status.capacity_mbit());
+  }
+  return available_mbit - max_capacity_mbit;
 }
 
 void GatewayRegistry::RetireGateway(const ApiCall& call) {

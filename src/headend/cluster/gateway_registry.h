@@ -9,7 +9,8 @@
 namespace stripecast {
 
 // Serves /v1/gateways/{name}: receives the gateways' heartbeats, and keeps their names in etcd, so that a dead gateway
-// stays listed through a restart of the head-ends until an operator retires it. Only the status uses it.
+// stays listed through a restart of the head-ends until an operator retires it. Each answer states what the
+// gateways may still admit.
 class GatewayRegistry {
  public:
   explicit GatewayRegistry(HeadendContext context);
@@ -24,6 +25,9 @@ class GatewayRegistry {
   };
 
   [[nodiscard]] bool IsLive(const std::string& name) const;
+  // Returns what new playbacks may reserve so that all fit without the largest gateway. With one gateway, or while one
+  // is down, only each gateway's own limit applies.
+  [[nodiscard]] std::optional<double> ComputeAvailableMbit() const;
   void HandleHeartbeat(const ApiCall& call);
   void RetireGateway(const ApiCall& call);
   void ReadNames();

@@ -21,10 +21,15 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
   if (request.issue_unix_ms() != 0) ticket.set_issue_unix_ms(std::min(ticket.issue_unix_ms(), request.issue_unix_ms()));
 }
 
+// Neither a loader nor a gateway, whose viewers have a signed URL, keeps a prefix XOR.
+bool RequestsUnits(const proto::ViewerRequest& request) {
+  return request.delivery() == proto::Ticket::DIRECT || (IsAdaptive(request) && request.link_id() != 0);
+}
+
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
   record.mutable_ticket()->set_delivery(request.delivery());
-  if (request.delivery() == proto::Ticket::DIRECT) record.mutable_ticket()->clear_has_prefix_xor();
+  if (RequestsUnits(request)) record.mutable_ticket()->clear_has_prefix_xor();
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
   viewer.set_audio(request.audio());
@@ -119,7 +124,7 @@ class GrantDecision {
 
   // A loader holds no XOR of earlier units, so its reconstructions cost more than such a ticket has reserved.
   [[nodiscard]] bool LosesPrefixXor(const proto::ViewerRequest& request) const {
-    return request.delivery() == proto::Ticket::DIRECT && ticket_.has_prefix_xor();
+    return RequestsUnits(request) && ticket_.has_prefix_xor();
   }
 
   [[nodiscard]] Result<> CheckAccess(const proto::ViewerRequest& request) const {

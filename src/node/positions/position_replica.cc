@@ -59,18 +59,25 @@ void PositionReplica::AddMethods() {
 
 void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
   if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  std::vector<StreamId> revoked_ids;
   for (const proto::StreamRecord& record : request.records()) {
     store_.log().MergeRecord(record);
+    if (record.is_revoked()) revoked_ids.push_back(GetStreamId(record));
     // The owner issues a ticket only for a new stream, or from a record that is current.
     if (HasReservation(record, request.fence().group())) ConfirmRecord(GetStreamId(record));
     hints_.AddRecord(GetStreamId(record), /*is_urgent=*/request.needs_sync());
     on_written_(GetStreamId(record));
   }
   if (!request.needs_sync()) return responder.Reply(proto::Empty());
-  hints_.SyncRecords([responder](const Result<>& synced) {
-    if (!synced) return responder.Fail(ForwardError(synced));
-    responder.Reply(proto::Empty());
+  // The sync and the recall run concurrently, and the later one answers.
+  const bool needs_recall = recall_leases_ && !revoked_ids.empty();
+  const auto finish_step = [responder, step_count = std::make_shared<int>(needs_recall ? 2 : 1)] {
+    if (--*step_count == 0) responder.Reply(proto::Empty());
+  };
+  hints_.SyncRecords([responder, finish_step](const Result<>& synced) {
+    synced ? finish_step() : responder.Fail(ForwardError(synced));
   });
+  if (needs_recall) recall_leases_(std::move(revoked_ids), finish_step);
 }
 
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {

@@ -26,6 +26,8 @@ namespace stripecast {
 // is new. Not thread-safe.
 class PositionReplica {
  public:
+  using LeaseRecall = std::function<void(std::vector<StreamId>, Callback<>)>;
+
   // `on_written` runs for each record that the group's owner has written.
   // `stamp` is the node's catalog stamp, and must outlive this object.
   PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
@@ -33,6 +35,9 @@ class PositionReplica {
 
   // Call once, before any other method.
   void Open(Completion<> done);
+
+  // See PositionService::FenceObserver::RecallLeases. `recall` may be empty.
+  void SetLeaseRecall(LeaseRecall recall) { recall_leases_ = std::move(recall); }
 
   [[nodiscard]] PositionStore& store() { return store_; }
   [[nodiscard]] ClaimAcceptor& claims() { return claims_; }
@@ -77,6 +82,7 @@ class PositionReplica {
   Membership& membership_;
   const proto::CatalogStamp& stamp_;
   Callback<StreamId> on_written_;
+  LeaseRecall recall_leases_;
   PositionStore store_;
   ClaimAcceptor claims_;
   HintClient hints_;

@@ -99,7 +99,8 @@ class PositionServiceImpl final : public PositionService {
   }
 
   AttachmentId AttachRequester(const proto::Ticket& ticket) override {
-    return AddAttachment(ticket, ViewerState().Encode());
+    const proto::StreamRecord* record = FindRecord(StreamId{ticket.stream_id()});
+    return AddAttachment(ticket, ViewerState{.is_paused = record != nullptr && record->is_paused()}.Encode());
   }
 
   void RecordPhase(AttachmentId id, TimePoint phase) override {
@@ -122,15 +123,7 @@ class PositionServiceImpl final : public PositionService {
                : 0;
   }
 
-  void RecordUse(AttachmentId id, const proto::Ticket& ticket) override {
-    if (ticket.account().empty()) return;
-    const PositionLog::EntryHandle& entry = OpenEntry(GetAttachment(id), ticket);
-    if (entry->record.used_epoch() >= ticket.resume_epoch()) return;
-    entry->record.set_used_epoch(ticket.resume_epoch());
-    SetUpdateTime(std::max(GetUpdateTime(entry->record), loop_.GetWallTime()), entry->record);
-    log_.MarkChanged(entry);
-    replica_.hints().AddRecord(StreamId{ticket.stream_id()}, /*is_urgent=*/false);
-  }
+  void RecordUse(AttachmentId id, const proto::Ticket& ticket) override { MarkUsed(GetAttachment(id), ticket); }
 
   void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
                       Completion<> on_durable) override {
@@ -155,6 +148,34 @@ class PositionServiceImpl final : public PositionService {
     replica_.hints().SyncRecords(std::move(on_durable));
   }
 
+  void RecordPlayerReport(const proto::Ticket& ticket, PositionReport report, Completion<> on_durable) override {
+    const StreamId id{ticket.stream_id()};
+    Attachment attachment{id, ticket.resume_epoch(), log_.FindEntry(id)};
+    const proto::StreamRecord& record = OpenEntry(attachment, ticket)->record;
+    Result<> checked = CheckViewerEpoch(record, ticket.resume_epoch());
+    if (checked && record.ticket().group() != ticket.group())
+      checked = MakeError(ErrorCode::kStaleTicket, "stream {} has moved to group {}; renew its ticket", FormatId(id),
+                          record.ticket().group());
+    if (checked) {
+      if (!report.is_closed) MarkUsed(attachment, ticket);
+      ApplyPlayerReport(attachment, std::move(report));
+      replica_.hints().AddRecord(id, /*is_urgent=*/static_cast<bool>(on_durable));
+    }
+    if (!on_durable) return;
+    checked ? replica_.hints().SyncRecords(std::move(on_durable)) : PostResult(loop_, std::move(on_durable), checked);
+  }
+
+  [[nodiscard]] const proto::StreamRecord* FindRecord(StreamId id) const override {
+    const PositionLog::EntryHandle entry = log_.FindEntry(id);
+    return entry ? &entry->record : nullptr;
+  }
+
+  void SetFenceObserver(FenceObserver* observer) override {
+    fence_observer_ = observer;
+    replica_.SetLeaseRecall(observer == nullptr ? PositionReplica::LeaseRecall()
+                                                : std::bind_front(&FenceObserver::RecallLeases, observer));
+  }
+
   void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) override { evict_ = std::move(handler); }
 
  private:
@@ -174,6 +195,41 @@ class PositionServiceImpl final : public PositionService {
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
+
+  void MarkUsed(Attachment& attachment, const proto::Ticket& ticket) {
+    if (ticket.account().empty()) return;
+    const PositionLog::EntryHandle& entry = OpenEntry(attachment, ticket);
+    if (entry->record.used_epoch() >= ticket.resume_epoch()) return;
+    entry->record.set_used_epoch(ticket.resume_epoch());
+    SetUpdateTime(std::max(GetUpdateTime(entry->record), loop_.GetWallTime()), entry->record);
+    log_.MarkChanged(entry);
+    replica_.hints().AddRecord(StreamId{ticket.stream_id()}, /*is_urgent=*/false);
+  }
+
+  // `attachment` has an entry.
+  void ApplyPlayerReport(Attachment& attachment, PositionReport report) {
+    proto::StreamRecord& record = attachment.entry->record;
+    if (report.media_time) {
+      // A repeated stop must end the ticket that was issued for it, but no later one.
+      const bool is_own_stop = report.is_closed && attachment.resume_epoch == record.ticket().resume_epoch();
+      const auto order = *report.version <=> GetPositionVersion(record);
+      if (std::is_lt(order) || (std::is_eq(order) && !is_own_stop)) return;
+      report.generation = std::max(record.generation(), report.version->generation);
+      report.sequence = report.generation == record.generation() ? record.sequence() : 0;
+    } else if (report.sequence == 0) {
+      return;
+    }
+    if (!ApplyReport(record.ticket(), report, record)) return;
+    SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
+    log_.MarkPositionChanged(attachment.entry);
+    const StreamId id = attachment.stream_id;
+    for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next)
+      GetAttachment(next->second).state = EncodeViewerState(record);
+    if (!HasReservation(record, record.ticket().group())) return;
+    if (report.media_time) replica_.ConfirmRecord(id);
+    attachment.resume_epoch = record.ticket().resume_epoch();
+    if (report.is_closed) RecordClose(attachment);
+  }
 
   AttachmentId AddAttachment(const proto::Ticket& ticket, char state) {
     const StreamId stream_id{ticket.stream_id()};
@@ -232,6 +288,7 @@ class PositionServiceImpl final : public PositionService {
   void EvictFencedViewers(StreamId id) {
     const PositionLog::EntryHandle entry = log_.FindEntry(id);
     if (!entry) return;
+    if (fence_observer_ != nullptr) fence_observer_->OnFenceChanged(id);
     for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next) {
       const uint64_t epoch = GetAttachment(next->second).resume_epoch;
       const Result<> checked = CheckTicketEpoch(entry->record, epoch);
@@ -283,6 +340,7 @@ class PositionServiceImpl final : public PositionService {
   std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
   std::deque<Close> closes_;
   Callback<StreamId, uint64_t, Error> evict_;
+  FenceObserver* fence_observer_ = nullptr;
   Lifetime lifetime_;
 };
 

@@ -35,6 +35,16 @@ enum class AttachmentId : uint32_t {};
 // group's owner derives reservations.
 class PositionService {
  public:
+  // Learns of the changes that may fence a ticket.
+  class FenceObserver {
+   public:
+    virtual ~FenceObserver() = default;
+    // It may run inside any call to the service, and must not change a record or an attachment.
+    virtual void OnFenceChanged(StreamId id) = 0;
+    // The owner's write of these revoked streams is acknowledged only after `done`, which may run inside the call.
+    virtual void RecallLeases(std::vector<StreamId> ids, Callback<> done) = 0;
+  };
+
   // Starts recovery. Viewers may be attached once `done` has succeeded. `stamp` is the node's catalog stamp, and must
   // outlive the service.
   static std::unique_ptr<PositionService> Open(NodeContext context, Membership& membership,
@@ -76,6 +86,15 @@ class PositionService {
   virtual void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
                               Completion<> on_durable) = 0;
 
+  // Logs the report of a gateway's player like RecordPosition, unless the stored one has at least its `version`, which
+  // alone orders it. Every ticket of the stream's viewer in this group may do so, also without a reservation. A report
+  // without `media_time` stores the use, and by its `sequence` the download state of a player without reports.
+  virtual void RecordPlayerReport(const proto::Ticket& ticket, PositionReport report, Completion<> on_durable) = 0;
+  // Returns null unless the record is in memory. Any change invalidates the result.
+  [[nodiscard]] virtual const proto::StreamRecord* FindRecord(StreamId id) const = 0;
+
+  // `observer` may be null.
+  virtual void SetFenceObserver(FenceObserver* observer) = 0;
   // `handler(stream, resume_epoch, error)` must disconnect the stream's viewers with that epoch or a lower one. The
   // error codes are those of AttachViewer. It never runs inside a call to this class.
   virtual void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) = 0;

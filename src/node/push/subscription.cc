@@ -35,7 +35,7 @@ Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_
     : context_(context),
       owner_(owner),
       id_(id),
-      channel_(context.node.runtime.loop, std::move(connection)),
+      owned_channel_(std::make_unique<Channel>(context.node.runtime.loop, std::move(connection))),
       idle_timer_(context.node.runtime.loop.CreateTimer([this] { End(); })),
       activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
   channel_.SetHandler(*this, {.max_message_length = 8192});
@@ -76,6 +76,10 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
 
   deferred_message_ = message;
   if (is_authenticated_) return;
+  if (!message.subscribe().gateway_token().empty()) {
+    owner_.AdoptGateway(std::move(owned_channel_), message.subscribe());
+    return End();
+  }
   if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
   channel_.MarkAuthenticated();
   TryActivate();

@@ -19,6 +19,8 @@ class Subscription final : private Channel::Handler {
     virtual ~Owner() = default;
     // Called once the ticket is accepted. Fails if a later connection has presented it already.
     virtual Result<> ClaimStream(Subscription& subscription) = 0;
+    // Takes the connection of a gateway, whose token is not verified yet.
+    virtual void AdoptGateway(std::unique_ptr<Channel> channel, const proto::Subscribe& hello) = 0;
     // Must destroy the subscription.
     virtual void OnEnded(Subscription& subscription) = 0;
   };
@@ -57,7 +59,8 @@ class Subscription final : private Channel::Handler {
   const DeliveryContext& context_;
   Owner& owner_;
   uint64_t id_;
-  Channel channel_;
+  std::unique_ptr<Channel> owned_channel_;
+  Channel& channel_ = *owned_channel_;
   std::shared_ptr<SessionBudget> budget_;  // Set by the authentication.
   std::unique_ptr<Timer> idle_timer_;
 

@@ -16,16 +16,23 @@ class ViewerService final : private Subscription::Owner {
   // Connections beyond this count are closed at once.
   static constexpr size_t kMaxConnectionCount = 100'000;
 
+  using GatewayHandler = Callback<std::unique_ptr<Channel>, const proto::Subscribe&>;
+
   ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store, PositionService& positions,
                 DataPath& data_path);
 
   void AddConnection(std::unique_ptr<Connection> connection);
+  // Call before the first connection. `handler` gets those that turn out to be gateways'.
+  void SetGatewayHandler(GatewayHandler handler) { adopt_gateway_ = std::move(handler); }
   [[nodiscard]] proto::DeliveryStatus GetStatus() const;
   // Unit requests share the budgets and queues of subscriptions through it.
   [[nodiscard]] const DeliveryContext& context() const { return context_; }
 
  private:
   Result<> ClaimStream(Subscription& subscription) override;
+  void AdoptGateway(std::unique_ptr<Channel> channel, const proto::Subscribe& hello) override {
+    adopt_gateway_(std::move(channel), hello);
+  }
   void OnEnded(Subscription& subscription) override;
   void HandleLoad(const proto::NodeLoad& load);
   // See proto::DeliveryStatus::excess_mbit.
@@ -52,6 +59,7 @@ class ViewerService final : private Subscription::Owner {
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.
+  GatewayHandler adopt_gateway_;
   uint64_t last_subscription_id_ = 0;
   std::optional<SlotIndex> slot_;
   std::string announced_config_;  // Serialized.

@@ -121,22 +121,6 @@ def test_gateway_with_a_full_link_stores_reports(start_cluster: StartCluster, ma
     assert client.send_request(url).status == 503
 
 
-def test_player_without_reports_is_paused_between_its_segments(
-    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    cluster = start_cluster(group_size=3, spares=0)
-    url, offset_path = ingest_film(cluster, make_film()), tmp_path / "offset"
-    restart_gateway_with_clock_offset(cluster, offset_path, monkeypatch)
-    stream_id = send_report(HlsClient(cluster, url), 4.5, "stopped", 1).json["stream_id"]
-    client, _ = resume_playback(cluster, url, stream_id)
-    client.fetch_body("0/0/2.m4s")
-    os.truncate(offset_path, 20)
-    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "paused", "the pause is stored")
-    client.fetch_body("0/0/3.m4s")
-    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "playing", "the end of the pause is stored")
-    assert get_position_s(cluster, stream_id) == 4
-
-
 def test_invalid_sequence_is_refused(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     client = HlsClient(cluster, ingest_film(cluster, make_film()))
@@ -163,18 +147,20 @@ def test_stopped_gateway_logs_the_records_of_its_playbacks(start_cluster: StartC
     assert stream_id in record and "lost" in record
 
 
-def test_player_without_reports_keeps_its_reservation_for_a_pause_of_30_minutes(
+def test_player_without_reports_frees_its_gateway_a_minute_after_its_media(
     start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0)
-    url, offset_path = ingest_film(cluster, make_film()), tmp_path / "offset"
+    url, offset_path = ingest_film(cluster, make_film(duration_s=60, bitrate_mbit=0.2)), tmp_path / "offset"
     restart_gateway_with_clock_offset(cluster, offset_path, monkeypatch)
-    HlsClient(cluster, url).fetch_body("0/0/0.m4s")
-    os.truncate(offset_path, 29 * 60)
+    client = HlsClient(cluster, url)
+    for index in range(30):
+        client.fetch_body(f"0/0/{index}.m4s")
+    os.truncate(offset_path, 100)
     time.sleep(2.5)  # Two of the gateway's checks.
     assert (sum_metric(cluster, "gateways", "gateway_playbacks"), count_reservations(cluster)) == (1, [1])
-    os.truncate(offset_path, 31 * 60)
-    wait_until(lambda: sum_metric(cluster, "gateways", "gateway_playbacks") == 0, "the playback has ended")
+    os.truncate(offset_path, 121)
+    wait_until(lambda: sum_metric(cluster, "gateways", "gateway_playbacks") == 0, "the playback has ended", timeout_s=5)
 
 
 def test_position_in_milliseconds_is_refused(cluster: LocalCluster, make_film: MakeFilm) -> None:

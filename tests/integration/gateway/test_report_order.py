@@ -121,8 +121,8 @@ def test_report_order_keeps_stop_after_two_late_reports(start_cluster):
 
 @pytest.mark.isolated
 def test_report_order_delays_no_request_behind_stop(start_cluster):
-    """Checks that this does not happen: the nodes stop answering after the takeover for a `stopped` report, and a
-    request for a playlist follows that report.
+    """Checks that this does not happen: the nodes stop answering before a `stopped` report, and a request for a
+    playlist waits behind that report.
     Expected: both get 503 within 30 s, which is before a load balancer takes the gateway for failed.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -130,11 +130,11 @@ def test_report_order_delays_no_request_behind_stop(start_cluster):
         ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 10, 0.2, 1))
         playback = LinkPlayback(cluster.gateway_address, sign_link_path(cluster, title="film"))
         restart_gateway_with_proxy(cluster, delay_s=1.5)
-        report = executor.submit(playback.send_report, 2, "stopped", timeout_s=35)
-        time.sleep(0.7)
         for index in range(3):
             cluster.signal_process(f"node-{index}", signal.SIGSTOP)
         start_time = time.monotonic()
+        report = executor.submit(playback.send_report, 2, "stopped", timeout_s=35)
+        time.sleep(0.7)
         status, _ = playback.fetch_file("master.m3u8", timeout_s=35)
         statuses = [report.result()[0], status]
         duration_s = time.monotonic() - start_time

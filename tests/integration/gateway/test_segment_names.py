@@ -10,8 +10,8 @@ from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient, ingest_film, issue_url
 from tests.support.media_samples import AAC, H264, encode_media
 
-# PlaybackClaims.segment_indexes with one entry, which has a checksum and the segment counts of two tracks.
-SEGMENT_INDEXES = re.compile(rb"\x5a\x09\x15(....)\x1a\x02..", re.DOTALL)
+# PlaybackClaims.segment_indexes with one entry, which has a checksum, and the tag of duration_s.
+SEGMENT_INDEXES = re.compile(rb"\x5a\x05\x15....(?=\x68)", re.DOTALL)
 STILL_PICTURE = "-vf \"select='not(between(t,4,12))'\" -fps_mode vfr -g 1000"
 
 
@@ -37,7 +37,7 @@ def assert_is_refused(client: HlsClient) -> None:
 def test_playback_with_other_segment_boundaries_is_refused(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     client = HlsClient(cluster, ingest_film(cluster, make_film()))
-    replace_segment_indexes(client, b"\x5a\x09\x15\0\0\0\0\x1a\x02\x08\x08")
+    replace_segment_indexes(client, b"\x5a\x05\x15\0\0\0\1")
     assert_is_refused(client)
 
 

@@ -66,13 +66,6 @@ def test_titles_whose_loss_is_excused_are_reported_as_unreadable(tmp_path: Path)
     assert (report["lost_titles"], report["unreadable_titles"]) == (0, 3)
 
 
-@pytest.mark.parametrize("key", ["cluster.gateway_cache_mib=64"])
-def test_key_of_a_missing_feature_is_refused(tmp_path: Path, key: str) -> None:
-    command = make_runner_command(tmp_path, "small_node_loss", f"--set=scenario.{key}")
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 2 and f"{key} needs" in result.stderr
-
-
 def test_two_dead_nodes_fail_the_run_with_stalls_but_no_wrong_unit(tmp_path: Path) -> None:
     kills = ", ".join(f'{{at_s=2, action="kill", target="node:0.{slot}"}}' for slot in (1, 2))
     flags = [f"--set=scenario.events=[{kills}]", *SHORT_RUN_FLAGS]

@@ -115,7 +115,7 @@ def test_connections_respect_max_fragment_length(start_cluster):
     link_url = cluster.run("url", "film").stdout.strip()
     playlist_url = urljoin(link_url, parse_playlist_uris(download_file(link_url)[1])[0])
     options = ["-maxfraglen", "4096"]
-    content_length, body, errors = download_file(urljoin(playlist_url, "1.m4s"), *options)
+    content_length, body, errors = download_file(urljoin(playlist_url, "1-1.m4s"), *options)
     assert len(body) == content_length, f"{len(body)} bytes and errors={errors}"
 
 
@@ -173,7 +173,7 @@ def test_connections_continue_beside_tls_key_updates(start_cluster):
     for index in itertools.takewhile(lambda _: time.monotonic() < end_time, itertools.cycle(range(30))):
         time.sleep(0.2)
         start_time = time.monotonic()
-        urllib.request.urlopen(urljoin(playlist_url, f"{index}.m4s"), context=context, timeout=100).read()
+        urllib.request.urlopen(urljoin(playlist_url, f"{index}-{index}.m4s"), context=context, timeout=100).read()
         max_latency_s = max(max_latency_s, time.monotonic() - start_time)
     assert max_latency_s < MAX_LATENCY_S, f"max_latency_s={max_latency_s:.1f}"
 

@@ -1,80 +1,38 @@
-#include <gtest/gtest-spi.h>
-
-#include "packaging/segmenter/test_movie_header.h"
-#include "tests/simulation/system/continuity_fixture.h"
-#include "tests/simulation/system/gateway_player.h"
+#include "tests/simulation/system/gateway_fixture.h"
 
 namespace stripecast {
 namespace {
 
-constexpr size_t kUnitLength = 100'000;
-
-// The units have no samples, which a gateway does not notice.
-SyntheticTitle CreateRendition(size_t unit_length, int64_t unit_count) {
-  proto::MediaDescription description;
-  description.set_format_version(kMediaDescriptionVersion);
-  description.set_movie_header(WriteMovieHeader());
-  proto::MediaTrack& track = *description.add_tracks();
-  track.set_track_id(1);
-  track.set_end_decode_time(2 * unit_count);
-  for (int64_t unit = 0; unit < unit_count; ++unit) {
-    description.add_unit_offsets(unit * unit_length);
-    track.add_decode_times(2 * unit);
-    track.add_sample_counts(1);
-    track.add_byte_counts(unit_length);
-  }
-  return {.units = std::vector<SourceUnit>(unit_count, {Buffer::AllocateZeroed(unit_length), 2s}),
-          .media_description = description.SerializeAsString()};
-}
-
-int CountStalledPlayers(const std::deque<GatewayPlayer>& players) {
-  return static_cast<int>(std::ranges::count_if(players, &GatewayPlayer::has_stalled));
-}
-
-// A crowd plays "premiere" through a gateway, and one unit for all of it takes a node about 6 s. Other viewers play
-// "film", through the library and through that gateway.
-class GatewayCrowdTest : public ContinuityFixture {
+// A crowd plays "premiere" through a gateway, and one unit for each of its players would take a node about 6 s. Other
+// viewers play "film", through the library and through that gateway.
+class GatewayCrowdTest : public GatewayFixture {
  protected:
-  GatewayCrowdTest() : ContinuityFixture(MakePlan(8, 8)) {}
-
-  void SaveRenditions(const std::string& name, int rendition_count, int unit_count) {
-    std::deque<SyntheticTitle> titles;
-    IngestRequest request{name};
-    for (int index = 0; index < rendition_count; ++index) {
-      const SyntheticTitle& title = titles.emplace_back(CreateRendition(kUnitLength * (10 - index) / 10, unit_count));
-      request.renditions.emplace_back([&title] { return title.CreateSource(); });
-    }
-    const auto client = TitleClient::Create(gateway_.runtime(), *headends_, cluster_.token());
-    ASSERT_TRUE(world_.Await<IngestResult>([&](auto done) { client->IngestTitle(request, done); }));
-  }
+  explicit GatewayCrowdTest(double link_mbit = kLinkMbit) : GatewayFixture(MakePlan(8, link_mbit)) {}
 
   // Adds the player to `players` unless it is refused any rendition.
-  void AdmitPlayer(const std::string& title, MediaCache& media, std::deque<GatewayPlayer>& players) {
-    const AdmissionRequest request{.title = title, .adaptivity = {.is_adaptive = true}};
-    StreamApi(*headends_).AdmitStream(request, [&, this](const AdmissionResult& admission) {
-      if (!admission || admission->renditions.size() < admission->rendition_count) return;
-      players.emplace_back(PlaybackContext{gateway_.runtime(), *headends_, *link_budget_, media}, *admission);
-    });
-    world_.RunFor(300ms);
+  void AdmitPlayer(const std::string& title, int rendition_count, std::deque<GatewayPlayer>& players) {
+    const auto claims = StartPlayback(*gateway_, title);
+    if (claims && std::popcount(claims->renditions()) == rendition_count) players.emplace_back(*gateway_, *claims);
   }
 
-  void StartViewers(double gateway_mbit, int rendition_count, int crowd_size) {
-    world_.RunFor(5s);
+  void StartViewers(double gateway_mbit, int rendition_count, int crowd_size, Duration start_interval = 300ms) {
     SaveRenditions("film", 1, 150);
     SaveRenditions("premiere", rendition_count, 55);
-    link_budget_.emplace(gateway_mbit, /*takeover_reserve_mbit=*/0);
-    gateway_.host().link_mbit = gateway_mbit;
+    gateway_.emplace(cluster_, "gateway", gateway_mbit);
     for (int index = 0; index < 16; ++index) {
       StartPlayer(1e8, 3000, 2s * index);
       world_.RunFor(900ms);
     }
     for (UnitIndex index = 0; index < 4; ++index) {
-      AdmitPlayer("film", film_media_, film_players_);
+      AdmitPlayer("film", 1, film_players_);
       film_players_.back().Seek(10 * index);
-      world_.RunFor(1s);
+      world_.RunFor(1300ms);
       film_players_.back().Unpause();
     }
-    for (int index = 0; index < crowd_size; ++index) AdmitPlayer("premiere", premiere_media_, crowd_);
+    for (int index = 0; index < crowd_size; ++index) {
+      AdmitPlayer("premiere", rendition_count, crowd_);
+      world_.RunFor(start_interval);
+    }
     world_.RunFor(2s);
     ASSERT_GE(crowd_.size(), 50);
   }
@@ -89,55 +47,69 @@ class GatewayCrowdTest : public ContinuityFixture {
     world_.RunFor(duration);
   }
 
-  void StartCrowdThatChangesQuality(const std::set<UnitIndex>& segments) {
-    StartViewers(/*gateway_mbit=*/1000, /*rendition_count=*/3, /*crowd_size=*/60);
+  void PrepareQualityChanges(const std::set<UnitIndex>& segments) {
     SeekCrowd(0);
     world_.RunFor(10s);
     for (GatewayPlayer& player : crowd_) player.set_quality_change_segments(segments);
   }
 
-  SimulatedProcess gateway_{world_, "gateway"};
-  std::unique_ptr<HeadendClient> headends_ = cluster_.CreateClient(gateway_);
-  std::optional<LinkBudget> link_budget_;
-  MediaCache film_media_;
-  MediaCache premiere_media_;
+  void ExpectNoStall(int min_played_count) {
+    ExpectContinuity(min_played_count);
+    EXPECT_EQ(CountStalledPlayers(film_players_), 0);
+    EXPECT_EQ(CountStalledPlayers(crowd_), 0);
+    for (const GatewayPlayer& player : crowd_) EXPECT_GT(player.fetched_count(), 10);
+  }
+
+  static constexpr double kLinkMbit = 8;
+
+  std::optional<SimulatedGateway> gateway_;
   std::deque<GatewayPlayer> film_players_;
   std::deque<GatewayPlayer> crowd_;
 };
 
-// A known issue: the first unit of the new rendition is on one node for all of them.
-TEST_F(GatewayCrowdTest, ExpectedFailurePlayersThatChangeQualityTogetherDoNotStall) {
-  StartCrowdThatChangesQuality({5});
+TEST_F(GatewayCrowdTest, PlayersThatChangeQualityTogetherDoNotStall) {
+  StartViewers(/*gateway_mbit=*/1000, /*rendition_count=*/3, /*crowd_size=*/60);
+  PrepareQualityChanges({5});
   PlayCrowd(25s);
-  ExpectContinuity(20);
-  EXPECT_EQ(CountStalledPlayers(film_players_), 0);
-  const int stall_count = CountStalledPlayers(crowd_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
+  ExpectNoStall(20);
 }
 
-// A known issue: their starts have used the gateway's spare capacity, so they get no prefetch.
-TEST_F(GatewayCrowdTest, ExpectedFailurePlayersThatFillTheirGatewayAndUnpauseTogetherDoNotStall) {
+TEST_F(GatewayCrowdTest, PlayersThatFillTheirGatewayAndUnpauseTogetherDoNotStall) {
   StartViewers(/*gateway_mbit=*/33.3, /*rendition_count=*/1, /*crowd_size=*/66);
   SeekCrowd(10);
   world_.RunFor(5s);
   GetNode(3).Kill();
   PlayCrowd(35s);
-  const int stall_count = CountStalledPlayers(crowd_) + CountStalledPlayers(film_players_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
+  ExpectNoStall(20);
 }
 
 class DeadNodeGatewayCrowdTest : public GatewayCrowdTest, public testing::WithParamInterface<SlotIndex> {};
 
-TEST_P(DeadNodeGatewayCrowdTest, PlayersThatChangeQualityTogetherDoNotStallOtherTitles) {
-  StartCrowdThatChangesQuality({5, 7, 10});
+TEST_P(DeadNodeGatewayCrowdTest, PlayersThatChangeQualityTogetherDoNotStall) {
+  StartViewers(/*gateway_mbit=*/1000, /*rendition_count=*/3, /*crowd_size=*/60);
+  PrepareQualityChanges({5, 7, 10});
   GetNode(GetParam()).Kill();
   PlayCrowd(50s);
-  ExpectContinuity(30);
-  EXPECT_EQ(CountStalledPlayers(film_players_), 0);
-  for (const GatewayPlayer& player : crowd_) EXPECT_GT(player.fetched_count(), 10);
+  ExpectNoStall(30);
 }
 
 INSTANTIATE_TEST_SUITE_P(Slots, DeadNodeGatewayCrowdTest, testing::Values(3, 4));
+
+class LargeGatewayCrowdTest : public GatewayCrowdTest {
+ protected:
+  LargeGatewayCrowdTest() : GatewayCrowdTest(/*link_mbit=*/400) {}
+};
+
+TEST_F(LargeGatewayCrowdTest, TwoThousandPlayersChangeQualityTogetherBesideADeadNode) {
+  StartViewers(/*gateway_mbit=*/2000, /*rendition_count=*/3, /*crowd_size=*/2000, /*start_interval=*/1ms);
+  ASSERT_EQ(crowd_.size(), 2000);
+  PrepareQualityChanges({5, 7, 10});
+  GetNode(3).Kill();
+  const double fetch_count = gateway_->CountFetches();
+  PlayCrowd(30s);
+  ExpectNoStall(20);
+  EXPECT_LT(gateway_->CountFetches() - fetch_count, 100);
+}
 
 }  // namespace
 }  // namespace stripecast

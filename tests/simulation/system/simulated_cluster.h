@@ -59,6 +59,7 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedWorld& world() const { return world_; }
   [[nodiscard]] KeyRing& keys() { return keys_; }
   [[nodiscard]] uint32_t group_count() const { return group_count_; }
+  [[nodiscard]] const std::vector<std::string>& headend_urls() const { return headend_urls_; }
   [[nodiscard]] const std::string& token() const { return token_; }
   [[nodiscard]] std::unique_ptr<HeadendClient> CreateClient(SimulatedProcess& process) const;
 

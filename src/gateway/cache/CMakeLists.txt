@@ -1,0 +1,1 @@
+stripecast_add_library(gateway_cache DEPENDS stripecast_viewer TEST_DEPENDS stripecast_simulation)

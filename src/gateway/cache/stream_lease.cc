@@ -1,0 +1,121 @@
+#include "gateway/cache/stream_lease.h"
+
+#include "protocol/gateway_lease.h"
+#include "protocol/group_config.h"
+#include "rpc/error_info.h"
+
+namespace stripecast {
+namespace {
+
+// Updates that nobody awaits share a message.
+constexpr Duration kPositionBatchDelay = 50ms;
+
+}  // namespace
+
+StreamLease::StreamLease(std::shared_ptr<GroupClient> group, std::string ticket, TimePoint hold_end_time,
+                         Callback<> on_change)
+    : group_(std::move(group)),
+      ticket_(std::move(ticket)),
+      on_change_(std::move(on_change)),
+      watch_id_(++group_->last_watch_id_),
+      hold_end_time_(hold_end_time) {
+  group_->watches_[watch_id_] = this;
+  for (SlotIndex slot = 0; slot < group_->links_.size(); ++slot) StartWatch(slot);
+}
+
+StreamLease::~StreamLease() {
+  group_->watches_.erase(watch_id_);
+  group_->awaited_watch_ids_.erase(watch_id_);
+  proto::WatchUpdate update;
+  update.set_is_removed(true);
+  Broadcast(std::move(update), kGatewayLeaseInterval);
+}
+
+void StreamLease::StartWatch(SlotIndex slot) {
+  accepting_slots_ &= ~GetSlotBit(slot);
+  proto::WatchUpdate update;
+  update.set_watch_id(watch_id_);
+  update.set_ticket(ticket_);
+  if (!is_served_elsewhere_) update.set_hold_ms(GetHoldMilliseconds());
+  if (unstored_position_) *update.mutable_position() = *unstored_position_;
+  group_->GetLink(slot).SendUpdate(update, 0s);
+}
+
+void StreamLease::Broadcast(proto::WatchUpdate update, Duration max_delay) {
+  update.set_watch_id(watch_id_);
+  for (NodeLink& link : group_->links_) link.SendUpdate(update, max_delay);
+}
+
+bool StreamLease::CheckValidity() {
+  if (refusal_ && refusal_->code == ErrorCode::kPermissionDenied) return false;
+  if (GetQuorumPolicy(group_->config()).IsReadQuorum(accepting_slots_ & group_->GetLeasedSlots())) return true;
+  group_->awaited_watch_ids_.insert(watch_id_);
+  return false;
+}
+
+uint32_t StreamLease::GetHoldMilliseconds() const {
+  return std::clamp<Duration>(hold_end_time_ - group_->loop().Now(), 0s, kMaxStreamHold) / 1ms;
+}
+
+void StreamLease::HoldStream(TimePoint end_time) {
+  hold_end_time_ = end_time;
+  is_served_elsewhere_ = false;
+  proto::WatchUpdate update;
+  update.set_hold_ms(GetHoldMilliseconds());
+  Broadcast(std::move(update), kGatewayLeaseInterval);
+}
+
+uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable) {
+  if (is_durable || unstored_position_) {
+    position.set_id(++last_position_id_);
+    unstored_position_ = position;
+    position_refusal_.reset();
+  }
+  proto::WatchUpdate update;
+  *update.mutable_position() = position;
+  Broadcast(std::move(update), unstored_position_ ? 0s : kPositionBatchDelay);
+  return position.id();
+}
+
+bool StreamLease::IsPositionStored(uint64_t id) const {
+  SlotMask slots = 0;
+  for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
+    if (stored_position_ids_[slot] >= id) slots |= GetSlotBit(slot);
+  }
+  const QuorumPolicy quorums = GetQuorumPolicy(group_->config());
+  return quorums.IsPositionWriteQuorum(slots) && quorums.IsReadQuorum(slots);
+}
+
+void StreamLease::HandleNotice(SlotIndex slot, const proto::WatchNotice& notice) {
+  if (const PositionVersion version{notice.position_epoch(), notice.position_generation()}; version > stored_version_) {
+    stored_version_ = version;
+    is_stored_as_paused_ = notice.is_paused();
+  }
+  if (notice.kind() == proto::WatchNotice::SERVED_ELSEWHERE) {
+    is_served_elsewhere_ = true;
+  } else if (notice.kind() == proto::WatchNotice::FENCE) {
+    HandleFence(slot, notice);
+  } else if (notice.has_error()) {
+    if (notice.position_id() == last_position_id_) position_refusal_ = DecodeError(notice.error());
+  } else {
+    stored_position_ids_[slot] = std::max(stored_position_ids_[slot], notice.position_id());
+    if (IsPositionStored(last_position_id_)) unstored_position_.reset();
+  }
+  on_change_();
+}
+
+void StreamLease::HandleFence(SlotIndex slot, const proto::WatchNotice& notice) {
+  if (refusal_ && refusal_->code == ErrorCode::kPermissionDenied) return;
+  if (notice.has_error()) {
+    accepting_slots_ &= ~GetSlotBit(slot);
+    refusing_slots_ |= GetSlotBit(slot);
+    refusal_ = DecodeError(notice.error());
+    return;
+  }
+  if (accepting_slots_ == 0) inherited_hold_end_time_ = group_->loop().Now() + (notice.hold_ms() * 1ms);
+  accepting_slots_ |= GetSlotBit(slot);
+  refusing_slots_ &= ~GetSlotBit(slot);
+  if (refusing_slots_ == 0) refusal_.reset();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,60 @@
+#include "gateway/cache/unit_loader.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kIdleGroupTimeout = 5min;
+
+}  // namespace
+
+std::shared_ptr<GroupClient> UnitLoader::ConnectGroup(const proto::GroupConfig& config) {
+  Group& group = groups_[config.group()];
+  if (!group.client) group.client = std::make_shared<GroupClient>(runtime_, token_);
+  group.client->AddAddresses(config);
+  group.use_time = runtime_.loop.Now();
+  return group.client;
+}
+
+void UnitLoader::CloseIdleGroups() {
+  const TimePoint now = runtime_.loop.Now();
+  for (auto& [index, group] : groups_) {
+    if (group.client.use_count() > 1) group.use_time = now;
+  }
+  std::erase_if(groups_, [now](const auto& entry) { return now > entry.second.use_time + kIdleGroupTimeout; });
+}
+
+size_t UnitLoader::CountConnections() const {
+  size_t count = 0;
+  for (const auto& [index, group] : groups_) count += group.client->config().slots_size();
+  return count;
+}
+
+Task<Buffer> UnitLoader::ReadUnit(Request request) {
+  const UnitKey key{request.layout->content_id, request.unit};
+  if (Buffer data = cache_.FindUnit(key, request.use, runtime_.loop.Now()); !data.empty()) co_return data;
+  while (true) {
+    bool has_fetched = false;
+    const auto arrival =
+        CallAsync<Buffer>([&](Completion<Buffer> done) { has_fetched = AwaitUnit(key, request, std::move(done)); });
+    Result<Buffer> data = co_await arrival;
+    // Another reader's fetch may have failed for its ticket or its group.
+    if (data || has_fetched) co_return data;
+  }
+}
+
+bool UnitLoader::AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done) {
+  auto raise_claim = lifetime_.Bind([this, key](FetchClaim claim) {
+    if (const auto fetch = fetches_.find(key); fetch != fetches_.end()) fetch->second.RaiseClaim(std::move(claim));
+  });
+  if (!cache_.AwaitUnit(key, {runtime_.loop, request.use, request.claim, std::move(done), std::move(raise_claim)}))
+    return false;
+  request.on_fetch();
+  fetches_.try_emplace(key, request.group, request.layout, request.unit, request.claim,
+                       [this, key](const Result<Buffer>& data) {
+                         fetches_.erase(key);
+                         cache_.CompleteFetch(key, data, runtime_.loop.Now());
+                       });
+  return true;
+}
+
+}  // namespace stripecast

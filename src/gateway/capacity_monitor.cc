@@ -1,0 +1,89 @@
+#include "gateway/capacity_monitor.h"
+
+#include <cmath>
+
+#include "gateway/cache/cache_metrics.h"
+#include "gateway/playback/playback_metrics.h"
+#include "io/http/http.h"
+#include "protocol/gateway_sizing.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kUpdateInterval = 500ms;
+constexpr double kAveragingSeconds = 3;
+// The calibration counts as much as a measurement at this load, which hides the cost of an idle process.
+constexpr double kCalibrationCoreCount = 0.1;
+// The scheduler gives a gateway about this much even if other processes keep its cores busy.
+constexpr double kMinCoreCount = 0.5;
+// Listeners, event loops, files and the connections to head-ends.
+constexpr double kFixedDescriptorCount = 32;
+constexpr double kDescriptorsPerWorker = 16;
+
+}  // namespace
+
+CapacityMonitor::CapacityMonitor(Runtime runtime, const GatewayHost& host, const GatewayOptions& options)
+    : runtime_(runtime),
+      host_(host),
+      options_(options),
+      capacity_({.link_mbit = options.link_mbit}, options.takeover_reserve_mbit),
+      calibrated_seconds_per_byte_(host.cpu_meter.Calibrate().seconds_per_byte),
+      sample_(TakeSample()),
+      timer_(runtime.loop.CreateTimer([this] {
+        UpdateAverages();
+        UpdateLimits();
+      })) {
+  UpdateLimits();
+}
+
+CapacityMonitor::Sample CapacityMonitor::TakeSample() const {
+  return {runtime_.loop.Now(), host_.cpu_meter.TakeSample(),
+          GetSentByteCounter(runtime_.metrics).Value() + GetFetchedByteCounter(runtime_.metrics).Value()};
+}
+
+void CapacityMonitor::UpdateAverages() {
+  Sample sample = TakeSample();
+  if (sample.cpu.threads.empty()) return;  // The process has no file descriptor left.
+  Sample previous = std::exchange(sample_, std::move(sample));
+  const double elapsed_s = ToSeconds(sample_.time - previous.time);
+  const auto update = [elapsed_s](double& average, double increase) {
+    average = std::lerp(average, std::max(increase, 0.0) / elapsed_s, 1 - std::exp(-elapsed_s / kAveragingSeconds));
+  };
+  double run_s = 0;
+  for (const auto& [id, times] : sample_.cpu.threads) run_s += times.run_s - previous.cpu.threads[id].run_s;
+  update(used_core_count_, run_s);
+  update(busy_share_, sample_.cpu.core_busy_s - previous.cpu.core_busy_s);
+  update(moved_bytes_per_second_, sample_.moved_byte_count - previous.moved_byte_count);
+}
+
+void CapacityMonitor::UpdateLimits() {
+  timer_->StartAfter(kUpdateInterval);
+  GatewayCapacity::Limits limits{.link_mbit = options_.link_mbit};
+  limits.memory_mbit =
+      8e-6 * static_cast<double>(uint64_t{options_.cache_mib} << 20) / ToSeconds(kCachedMediaPerPlayback);
+
+  const double worker_count = options_.worker_threads;
+  if (calibrated_seconds_per_byte_ > 0) {
+    const double pool_core_count = sample_.cpu.pool_core_count;
+    const double free_core_count = used_core_count_ + (pool_core_count * std::max(1 - busy_share_, 0.0));
+    const double core_count = std::min({std::max(free_core_count, kMinCoreCount), pool_core_count, worker_count});
+    const double seconds_per_byte = (used_core_count_ + kCalibrationCoreCount) /
+                                    (moved_bytes_per_second_ + (kCalibrationCoreCount / calibrated_seconds_per_byte_));
+    limits.cpu_mbit = 8e-6 * kGatewayCpuShare * core_count / (2 * seconds_per_byte);
+  }
+
+  const double free_descriptor_count = static_cast<double>(host_.max_descriptor_count) - kFixedDescriptorCount -
+                                       (kDescriptorsPerWorker * worker_count) -
+                                       GetNodeConnectionGauge(runtime_.metrics).Value();
+  limits.playback_count = static_cast<uint64_t>(
+      std::clamp(free_descriptor_count, 0.0, worker_count * kMaxHttpConnectionCount) / kDescriptorsPerPlayback);
+  capacity_.SetLimits(limits);
+
+  const GatewayCapacity::Status status = capacity_.GetStatus();
+  GetGauge(runtime_.metrics, "gateway_reserved_bits_per_second", "The sum of the open streams' mean bitrates.")
+      .Set(1e6 * status.reserved_mbit);
+  GetGauge(runtime_.metrics, "gateway_capacity_bits_per_second", "What new playbacks may raise that sum to.")
+      .Set(1e6 * status.capacity_mbit);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "gateway/gateway_options.h"
+#include "gateway/playback/gateway_capacity.h"
+#include "io/cpu_meter.h"
+#include "io/runtime.h"
+
+namespace stripecast {
+
+// What a gateway's process may use.
+struct GatewayHost {
+  const CpuMeter& cpu_meter;  // Of the gateway's main loop.
+  uint64_t max_descriptor_count = 0;
+};
+
+// Keeps the limits of a GatewayCapacity up to date.
+//
+// The CPU's limit is the bitrate at which the cores that the gateway can get would be busy if no request hit the cache,
+// since a seek turns hits into misses. The cost of a byte starts from a calibration, and follows the measured one as
+// the load rises. Not thread-safe.
+class CapacityMonitor {
+ public:
+  // `host.cpu_meter` must outlive the monitor.
+  CapacityMonitor(Runtime runtime, const GatewayHost& host, const GatewayOptions& options);
+
+  [[nodiscard]] GatewayCapacity& capacity() { return capacity_; }
+
+ private:
+  struct Sample {
+    TimePoint time;
+    CpuSample cpu;
+    double moved_byte_count = 0;  // Received from nodes, and sent to players.
+  };
+
+  [[nodiscard]] Sample TakeSample() const;
+  void UpdateAverages();
+  void UpdateLimits();
+
+  Runtime runtime_;
+  GatewayHost host_;
+  GatewayOptions options_;
+  GatewayCapacity capacity_;
+  double calibrated_seconds_per_byte_;
+  Sample sample_;
+  // Exponential averages.
+  double used_core_count_ = 0;
+  double busy_share_ = 0;  // Of the gateway's cores, for any process.
+  double moved_bytes_per_second_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace stripecast

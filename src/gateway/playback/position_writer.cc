@@ -1,0 +1,87 @@
+#include "gateway/playback/position_writer.h"
+
+namespace stripecast {
+namespace {
+
+// Longer than the gateway and a node take to batch and sync a position that is not durable.
+constexpr Duration kSyncDelay = 600ms;
+
+}  // namespace
+
+bool PositionWriter::IsOutdated(const PlayerReport& report) const {
+  if (latest_report_ && report.Precedes(*latest_report_)) return true;
+  return report.sequence &&
+         GetReportVersion(playback_epoch_, *report.sequence).generation < access_.GetStoredGeneration();
+}
+
+std::optional<PlayerState> PositionWriter::GetPlayerState() const {
+  if (access_.GetStoredGeneration() > sent_generation_)
+    return access_.lease()->is_stored_as_paused() ? PlayerState::kPaused : PlayerState::kPlaying;
+  return latest_report_.transform([](const PlayerReport& report) { return report.state; });
+}
+
+void PositionWriter::AddReport(const PlayerReport& report) {
+  if (!latest_report_ || !report.Precedes(*latest_report_)) latest_report_ = report;
+}
+
+Task<bool> PositionWriter::StoreLatestReport(RequestScope scope, const Rendition& rendition) {
+  const PlayerReport report = *latest_report_;
+  if (*report.is_aborted && !report.sequence) co_return MakeAbortError();
+  // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
+  const Duration media_time = rendition.ConvertToMediaTime(report.presentation_time) + 1ms;
+  const UnitIndex unit = rendition.timeline.FindUnit(media_time);
+  // The disks would be two units behind if a unit ended before its first report is synced.
+  const bool is_late =
+      std::exchange(sent_unit_, unit) < unit && rendition.timeline.FindUnit(media_time + kSyncDelay) > unit;
+  const bool has_played_on = progress_.AddReport(report) && !is_late;
+
+  // The wall clock orders the reports of two gateways that have not yet seen each other's.
+  sent_generation_ = report.sequence ? GetReportVersion(playback_epoch_, *report.sequence).generation
+                                     : std::max<uint64_t>(std::max(sent_generation_, access_.GetStoredGeneration()) + 1,
+                                                          loop_.GetWallTime().time_since_epoch() / 1us);
+  proto::PlayerPosition position;
+  // The gateways of 0.3.0 stored a report without a number under the epoch of their own ticket.
+  position.set_playback_epoch(std::max(playback_epoch_, access_.lease()->stored_version().epoch));
+  position.set_generation(sent_generation_);
+  position.set_position_us(rendition.timeline.GetStartTime(unit).count());
+  position.set_is_paused(report.state == PlayerState::kPaused);
+  position.set_is_stopped(report.state == PlayerState::kStopped);
+  const uint64_t id = access_.lease()->SendPosition(std::move(position), /*is_durable=*/!has_played_on);
+  if (id == 0) co_return true;
+  const Result<bool> is_stored = co_await AwaitQuorum(std::move(scope), id);
+  if (is_stored.value_or(false) && (report.sequence || access_.GetStoredGeneration() <= sent_generation_))
+    co_return true;
+  progress_ = {};
+  if (!is_stored) co_return is_stored;
+  co_return false;
+}
+
+Task<bool> PositionWriter::StoreUse(RequestScope scope) {
+  return AwaitQuorum(std::move(scope), access_.lease()->SendPosition({}, /*is_durable=*/true));
+}
+
+void PositionWriter::StoreDownloadState(bool has_finished) {
+  if (GetPlayerState() || std::exchange(has_finished_download_, has_finished) == has_finished) return;
+  proto::PlayerPosition position;
+  position.set_download_sequence(loop_.GetWallTime().time_since_epoch() / 1us);
+  position.set_has_finished_download(has_finished);
+  access_.lease()->SendPosition(std::move(position), /*is_durable=*/false);
+}
+
+Task<bool> PositionWriter::AwaitQuorum(RequestScope scope, uint64_t position_id) {
+  const std::shared_ptr<StreamLease> lease = access_.lease();
+  // The nodes may have moved, which the caller finds out when it gets a lease again.
+  const TimePoint retry_time = loop_.Now() + kRefusalRetryDelay;
+  while (!lease->IsPositionStored(position_id)) {
+    if (const std::optional<Error> refusal = lease->position_refusal()) {
+      if (refusal->code == ErrorCode::kPermissionDenied) co_return std::unexpected(*refusal);
+      if (lease->refusal() && !lease->CheckValidity()) co_return false;
+    }
+    const Result<> woken = co_await waiter_.Wait(scope, "too few nodes have stored the position");
+    if (!woken) co_return ForwardError(woken);
+    if (loop_.Now() >= retry_time) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,193 @@
+#include "gateway/playback/segment_reader.h"
+
+namespace stripecast {
+namespace {
+
+// A request that starts further than this from the previous one is a seek. Players may fetch segments in parallel.
+constexpr Duration kMaxRequestGap = 4s;
+// The mean bitrate of served segments can exceed that of the stored units, which is reserved.
+constexpr double kBitrateTolerance = 1.1;
+// The media that a player gets at once after a start or a seek: a viewer's buffer, and two more segments.
+constexpr Duration kBurstDuration = kViewerBuffer + 4s;
+// After a seek, some players start at the very end of the second segment that they fetch, and need the third at once.
+constexpr UnitIndex kSeekLeadUnitCount = 2;
+// A seek's response waits no longer for those units.
+constexpr Duration kMaxSeekLeadDelay = 3s;
+// A player that aborts a seek is probably dragging its seek bar, and will abort the next one within this time.
+constexpr Duration kSeekDebounceDelay = 150ms;
+// Audio that leads by more would leave too much video waiting in the cache.
+constexpr UnitIndex kMaxAudioLead = 16;
+// From a cache miss to its deadline: the least that nodes accept, and what a pushed unit has.
+constexpr Duration kAwaitedUnitSlack = 3s;
+constexpr Duration kPrefetchSlack = 4s;
+
+}  // namespace
+
+struct SegmentReader::Progress {
+  BufferList units;
+  UnitIndex missing_count = 0;
+  UnitIndex missing_lead_count = 0;
+  std::optional<Error> error;
+};
+
+SegmentReader::SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter,
+                             double reserved_share)
+    : context_(context),
+      loop_(context.runtime.loop),
+      access_(access),
+      waiter_(waiter),
+      excess_limiter_(context.capacity, loop_.Now()),
+      reserved_share_(reserved_share),
+      reserved_seconds_(kBitrateTolerance * reserved_share, ToSeconds(kBurstDuration), loop_.Now()) {}
+
+bool SegmentReader::ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) const {
+  if (plan.is_video || !video_units_) return false;
+  const auto* video = std::get_if<RenditionName>(&video_units_->source);
+  if (video == nullptr || std::ranges::count(plan.equivalent_renditions, video->rendition) == 0) return false;
+  const UnitIndex video_unit = video_units_->first;
+  if (plan.first_unit >= video_unit + kMaxAudioLead) return false;
+  if (plan.first_unit < video_unit && !context_.units.HasUnit(*media.layouts.at(*video), plan.first_unit)) return false;
+  plan.units->source = *video;
+  return true;
+}
+
+SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan,
+                                            double reserved_bits_per_second) const {
+  const bool shares_units = ShareVideoUnits(media, plan);
+  Read read{.layout = media.layouts.at(plan.units->source),
+            .first_unit = plan.units->first,
+            .end_unit = plan.units->last + 1};
+  const Timeline& timeline = read.layout->manifest.timeline;
+  const Duration start_time = timeline.GetStartTime(plan.first_unit);
+  const Duration end_time = timeline.GetStartTime(read.end_unit);
+  const std::optional<Cursor>& cursor = plan.is_video ? video_cursor_ : audio_cursor_;
+  read.is_seek =
+      !cursor || start_time < cursor->start_time - kMaxRequestGap || start_time > cursor->end_time + kMaxRequestGap;
+  read.duration = end_time - start_time;
+  read.rate_share = std::min(read.layout->GetMeanBitrate() / reserved_bits_per_second, 1.0);
+  read.bits_per_second = read.layout->GetMeanBitrate();
+  if (shares_units) {
+    const TrackIndex track = std::get<PackagedTrackName>(plan.track).track;
+    read.bits_per_second = static_cast<double>(plan.rendition->tracks[track].mean_bits_per_second);
+    if (plan.first_unit >= video_units_->last + 1) read.use = UnitUse::kPending;
+  }
+
+  // A player that has come from another gateway has a buffer, so only a later seek waits for the following units.
+  const bool needs_lead = read.is_seek && plan.is_video && cursor;
+  read.awaited_end_unit = std::min(read.end_unit + (needs_lead ? kSeekLeadUnitCount : 0), timeline.unit_count());
+  const UnitIndex next_segment_unit =
+      timeline.FindUnit(end_time + (std::min(read.duration, kMaxSegmentDuration) * 3 / 4));
+  read.prefetch_end_unit = std::max(read.awaited_end_unit, next_segment_unit + 1);
+  return read;
+}
+
+Task<> SegmentReader::AwaitTurn(const RequestScope& scope, const Read& read, bool is_video,
+                                double reserved_bits_per_second) {
+  const bool is_later_seek = read.is_seek && is_video && video_cursor_;
+  TimePoint wake_time = loop_.Now();
+  if (is_later_seek) {
+    if (is_seek_aborted_ && *is_seek_aborted_) wake_time += kSeekDebounceDelay;
+    is_seek_aborted_ = scope.is_aborted;
+  }
+  const auto count_bytes = [&](Duration duration) {
+    return static_cast<uint64_t>(read.bits_per_second / 8 * ToSeconds(duration));
+  };
+  while (true) {
+    const TimePoint now = loop_.Now();
+    if (*scope.is_aborted) co_return MakeAbortError();
+    if (now >= wake_time && is_later_seek) {
+      if (excess_limiter_.TryAcquireSeek(count_bytes(std::max(read.duration, kViewerBuffer)), now)) break;
+      wake_time = excess_limiter_.GetNextSeekTime(now);
+    } else if (now >= wake_time) {
+      if (reserved_seconds_.GetBalance(now) > 0) {
+        reserved_seconds_.Consume(ToSeconds(read.duration) * read.bits_per_second / reserved_bits_per_second, now);
+        co_return {};
+      }
+      if (excess_limiter_.TryAcquireTransfer(count_bytes(read.duration), now)) co_return {};
+      wake_time = std::min(excess_limiter_.next_time(), now + reserved_seconds_.GetDelay(0, now) + 1ms);
+    }
+    const Result<> woken =
+        co_await waiter_.Wait(scope, "the playback exceeds its reservation, and the gateway is full", wake_time);
+    if (!woken) co_return woken;
+  }
+  // What was fetched for the earlier position no longer counts.
+  reserved_seconds_ = TokenBucket(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now());
+  reserved_seconds_.Consume(ToSeconds(read.duration), loop_.Now());
+  paid_time_ = loop_.Now();
+  co_return {};
+}
+
+Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& media, FilePlan& plan,
+                                          double bits_per_second) {
+  Read read;
+  if (plan.rendition == nullptr) {  // The one unit of a subtitle track.
+    read = {.layout = media.layouts.at(plan.units->source),
+            .end_unit = 1,
+            .awaited_end_unit = 1,
+            .prefetch_end_unit = 1,
+            .is_seek = true};
+  } else {
+    read = PlanRead(media, plan, bits_per_second);
+    const Task<> turn = AwaitTurn(scope, read, plan.is_video, bits_per_second);
+    const Timeline& timeline = read.layout->manifest.timeline;
+    (plan.is_video ? video_cursor_ : audio_cursor_) = {timeline.GetStartTime(plan.first_unit),
+                                                       timeline.GetStartTime(read.end_unit)};
+    // The segment that was fetched ahead in the previous rendition must not delay this one.
+    if (plan.is_video && video_units_ && video_units_->source != plan.units->source) paid_time_ -= read.duration;
+    if (plan.is_video) video_units_ = plan.units;
+    const Result<> admitted = co_await turn;
+    if (!admitted) co_return ForwardError(admitted);
+  }
+
+  const auto progress =
+      std::make_shared<Progress>(BufferList(read.end_unit - read.first_unit), read.end_unit - read.first_unit,
+                                 read.awaited_end_unit - read.end_unit);
+  for (UnitIndex unit = read.first_unit; unit < read.prefetch_end_unit; ++unit)
+    reads_.AddTask(ReadUnit(read, unit, progress));
+  const TimePoint lead_end_time = loop_.Now() + kMaxSeekLeadDelay;
+  while (!progress->error &&
+         (progress->missing_count > 0 || (progress->missing_lead_count > 0 && loop_.Now() < lead_end_time))) {
+    // The fence may have come from another node than the unit's sender.
+    const std::optional<Error>& refusal = access_.lease()->refusal();
+    if (refusal && refusal->code == ErrorCode::kPermissionDenied) co_return std::unexpected(*refusal);
+    const Result<> woken = co_await waiter_.Wait(scope, "a unit of the segment has not arrived from the nodes");
+    if (!woken) co_return ForwardError(woken);
+  }
+  if (progress->error) co_return std::unexpected(*progress->error);
+  co_return std::move(progress->units);
+}
+
+// `read` is used only until the first suspension.
+Task<> SegmentReader::ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr<Progress> progress) {
+  const TimePoint now = loop_.Now();
+  const bool is_needed = unit < read.end_unit;
+  const bool is_lead = !is_needed && unit < read.awaited_end_unit;
+  const size_t index = unit - read.first_unit;
+  const Timeline& timeline = read.layout->manifest.timeline;
+  const bool is_start =
+      read.is_seek && timeline.GetStartTime(unit) < timeline.GetStartTime(read.first_unit) + kViewerBuffer;
+  const TimePoint deadline = std::max(paid_time_, now) + (is_needed ? kAwaitedUnitSlack : kPrefetchSlack);
+  const Duration cost = is_start ? 0s : FromSeconds(read.rate_share * ToSeconds(timeline.GetDuration(unit)));
+  Duration charge{};
+  const StreamLease& lease = *access_.lease();
+  UnitLoader::Request request{
+      .group = lease.group(),
+      .layout = read.layout,
+      .unit = unit,
+      .use = is_needed ? read.use : UnitUse::kPending,
+      .claim = {lease.ticket(), access_.ticket().group(), read.layout->map.seed,
+                is_start ? std::nullopt : std::optional(deadline)},
+      .on_fetch = [this, &charge, cost] { paid_time_ = std::max(paid_time_, loop_.Now()) + (charge = cost); }};
+  Result<Buffer> data = co_await context_.units.ReadUnit(std::move(request));
+  // The nodes have sent it on their spare capacity.
+  if (loop_.Now() < deadline - kViewerBuffer) paid_time_ -= charge;
+  if (is_lead) --progress->missing_lead_count;
+  if (is_needed) {
+    --progress->missing_count;
+    data ? void(progress->units[index] = std::move(*data)) : void(progress->error = data.error());
+  }
+  if (is_needed || is_lead) waiter_.NotifyAll();
+  co_return {};
+}
+
+}  // namespace stripecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "gateway/playback/excess_limiter.h"
+#include "gateway/playback/stream_access.h"
+
+namespace stripecast {
+
+// Reads the units of one playback's segments through the cache, and fetches the next segment ahead.
+//
+// Two budgets keep the playback within its reservation, both in seconds of its reserved bitrate. One admits requests
+// at the speed of playback; any more take turns at the gateway's spare capacity. The other spaces the deadlines of its
+// cache misses, so that the nodes treat those that run ahead as prefetches. Not thread-safe.
+class SegmentReader {
+ public:
+  // The referents must outlive the reader. The gateway has reserved `reserved_share` of the playback's bitrate.
+  SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter, double reserved_share);
+
+  // Returns the units of `plan`, whose source it may change. `bits_per_second` is the playback's reservation at the
+  // nodes. Requires a lease.
+  Task<BufferList> ReadUnits(RequestScope scope, PlaybackMedia& media, FilePlan& plan, double bits_per_second);
+
+ private:
+  // The media times of a player's latest request for one kind of track.
+  struct Cursor {
+    Duration start_time{};
+    Duration end_time{};
+  };
+
+  // What one request reads.
+  struct Read {
+    std::shared_ptr<const SourceLayout> layout;
+    UnitIndex first_unit = 0;
+    UnitIndex end_unit = 0;
+    UnitIndex awaited_end_unit = 0;  // The response waits for the units before it, for a while.
+    UnitIndex prefetch_end_unit = 0;
+    UnitUse use = UnitUse::kFinal;
+    bool is_seek = false;
+    Duration duration{};
+    double rate_share = 0;       // The source's mean bitrate over the reserved one.
+    double bits_per_second = 0;  // What the request costs the gateway for `duration`.
+  };
+
+  struct Progress;
+
+  [[nodiscard]] Read PlanRead(PlaybackMedia& media, FilePlan& plan, double reserved_bits_per_second) const;
+  // An interleaved unit has all tracks, so audio comes from the units that the player's video needs, if they have it.
+  // Returns whether that is the case.
+  bool ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) const;
+  Task<> AwaitTurn(const RequestScope& scope, const Read& read, bool is_video, double reserved_bits_per_second);
+  Task<> ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr<Progress> progress);
+
+  const PlaybackContext& context_;
+  EventLoop& loop_;
+  StreamAccess& access_;
+  RequestWaiter& waiter_;
+  ExcessLimiter excess_limiter_;
+  double reserved_share_;
+  TokenBucket reserved_seconds_;
+  TimePoint paid_time_;  // When the reservation will have paid for the cache misses so far.
+  std::optional<Cursor> video_cursor_;
+  std::optional<Cursor> audio_cursor_;
+  std::optional<SourceUnits> video_units_;  // Of the latest request.
+  AbortFlag is_seek_aborted_;
+  TaskGroup reads_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,194 @@
+#include "gateway/playback/stream_access.h"
+
+#include "auth/credentials.h"
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+// After this time without a lease, a head-end is asked whether the nodes have moved.
+constexpr Duration kLeaseTimeout = 2s;
+// Shorter than the time for which a group keeps new viewers out for a refused one.
+constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kMinRefreshInterval = 10s;
+constexpr Duration kMediaRetryDelay = 250ms;
+
+bool HasRefusal(const StreamLease& lease, ErrorCode code) { return lease.refusal() && lease.refusal()->code == code; }
+
+bool IsOfTicket(const Error& error) {
+  return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kStaleTicket ||
+         error.code == ErrorCode::kPermissionDenied;
+}
+
+}  // namespace
+
+void AddGrantToClaims(const StreamGrant& grant, proto::PlaybackClaims& claims) {
+  // One of these nodes runs despite the tolerated faults and a replacement, and names the others.
+  const ErasureScheme scheme = GetErasureScheme(grant.group);
+  proto::GroupConfig group;
+  group.set_group(grant.group.group());
+  group.set_parity_count(grant.group.parity_count());
+  for (int slot = 0; slot < grant.group.slots_size(); ++slot) group.add_slots();
+  uint32_t address_count = 0;
+  for (const SlotMask slots : {~grant.unavailable_slots, grant.unavailable_slots}) {
+    for (uint32_t offset = 0; offset < scheme.group_size() && address_count < scheme.parity_count() + 2; ++offset) {
+      const auto slot = static_cast<int>((claims.stream_id() + offset) % scheme.group_size());
+      if (!HasSlot(slots, slot)) continue;
+      group.mutable_slots(slot)->set_viewer_address(grant.group.slots(slot).viewer_address());
+      ++address_count;
+    }
+  }
+  claims.set_ticket(grant.ticket);
+  claims.set_group(group.SerializeAsString());
+}
+
+StreamAccess::StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter)
+    : context_(context), claims_(claims), waiter_(waiter) {}
+
+void StreamAccess::AdoptGrant(const StreamGrant& grant) {
+  if (lease_ && lease_->ticket() == grant.ticket && !lease_->refusal())
+    return lease_->group()->AddAddresses(grant.group);
+  OpenLease(grant.ticket, grant.group);
+}
+
+void StreamAccess::OpenLease(std::string signed_ticket, const proto::GroupConfig& group) {
+  auto ticket = ReadUnverifiedTicket(signed_ticket);
+  if (!ticket || !GetErasureScheme(group).IsValid()) return;
+  if (ticket->resume_epoch() != ticket_.resume_epoch()) media_.reset();
+  ticket_ = std::move(*ticket);
+  lease_ = std::make_shared<StreamLease>(context_.units.ConnectGroup(group), std::move(signed_ticket), hold_end_time_,
+                                         [this] { waiter_.NotifyAll(); });
+  waiter_.NotifyAll();
+}
+
+void StreamAccess::DistrustTicket(const Error& error) {
+  if (IsOfTicket(error) && !lease_->refusal())
+    OpenLease(lease_->ticket(), proto::GroupConfig(lease_->group()->config()));
+}
+
+uint64_t StreamAccess::GetStoredGeneration() const {
+  const PositionVersion version = lease_ ? lease_->stored_version() : PositionVersion();
+  return version.epoch >= claims_.resume_epoch() ? version.generation : 0;
+}
+
+void StreamAccess::HoldStream(TimePoint end_time) {
+  hold_end_time_ = end_time;
+  if (lease_) lease_->HoldStream(end_time);
+}
+
+StreamGrant StreamAccess::GetGrant() const {
+  GroupClient& group = *lease_->group();
+  return {.stream_id = StreamId{ticket_.stream_id()},
+          .ticket = lease_->ticket(),
+          .group = group.config(),
+          .unavailable_slots = group.UpdateExcludedSlots()};
+}
+
+Task<> StreamAccess::Authorize(RequestScope scope, Need need) {
+  return AwaitLease(std::move(scope), need, [](StreamLease& lease) { return lease.CheckValidity(); });
+}
+
+Task<> StreamAccess::Identify(RequestScope scope, Need need) {
+  return AwaitLease(std::move(scope), need, [](StreamLease& lease) {
+    return lease.CheckValidity() || HasRefusal(lease, ErrorCode::kStaleTicket);
+  });
+}
+
+Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_sufficient)(StreamLease&)) {
+  if (proto::GroupConfig group; !lease_ && group.ParseFromString(claims_.group())) OpenLease(claims_.ticket(), group);
+  EventLoop& loop = context_.runtime.loop;
+  const TimePoint start_time = loop.Now();
+  TimePoint renewal_time = start_time;
+  std::shared_ptr<Renewal> renewal;
+  Error cause{ErrorCode::kUnavailable, "too few nodes of the stream's group answer"};
+  while (!lease_ || !is_sufficient(*lease_)) {
+    if (lease_ && HasRefusal(*lease_, ErrorCode::kPermissionDenied)) co_return std::unexpected(*lease_->refusal());
+    if (scope.start_time < stop_time_ && need.restart != Restart::kForStop) need.restart = Restart::kNever;
+    if (renewal && renewal->is_done) {
+      const bool is_own =
+          renewal->need.restart == need.restart && renewal->need.report_sequence == need.report_sequence;
+      renewal_time = is_own ? loop.Now() + kRenewalInterval : loop.Now();
+      if (is_own && renewal->error) {
+        cause = *renewal->error;
+        if (cause.code == ErrorCode::kSupersededRequest)
+          co_return MakeError(ErrorCode::kUnavailable, "the stream has stopped during the request");
+        const bool may_succeed = cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout ||
+                                 (cause.code == ErrorCode::kResourceExhausted && need.restart == Restart::kWithRetry &&
+                                  GetStoredGeneration() == 0);
+        if (!may_succeed) co_return std::unexpected(cause);
+      }
+      renewal.reset();
+    }
+    // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
+    const bool needs_headend = !lease_ || lease_->refusal() || loop.Now() >= start_time + kLeaseTimeout;
+    if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) renewal = StartRenewal(need);
+    const Result<> woken = co_await waiter_.Wait(scope, cause.message);
+    if (!woken && cause.code == ErrorCode::kResourceExhausted) co_return std::unexpected(cause);
+    if (!woken) co_return woken;
+  }
+  co_return {};
+}
+
+std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
+  if (auto renewal = renewal_.lock(); renewal && !renewal->is_done) return renewal;
+  auto renewal = std::make_shared<Renewal>(need);
+  renewal_ = renewal;
+  const RenewalOptions options{.may_restart = need.restart != Restart::kNever,
+                               .is_stopping = need.restart == Restart::kForStop,
+                               .report_sequence = need.report_sequence,
+                               .link_signed_unix_ms = GetSigningTime(claims_.link()),
+                               .is_aborted = [token = renewal_] { return token.expired(); }};
+  StreamApi(context_.headend)
+      .RenewPlayback(StreamId{claims_.stream_id()}, claims_.resume_epoch(), options,
+                     lifetime_.Bind([this, token = renewal_](const AdmissionResult& admission) {
+                       // A grant that nobody awaits stays unused, so that it displaces no other viewer.
+                       const std::shared_ptr<Renewal> awaited = token.lock();
+                       if (!awaited) return;
+                       awaited->is_done = true;
+                       admission ? AdoptGrant(*admission) : void(awaited->error = admission.error());
+                       waiter_.NotifyAll();
+                     }));
+  return renewal;
+}
+
+void StreamAccess::RefreshTicket() {
+  EventLoop& loop = context_.runtime.loop;
+  if (!lease_ || lease_->refusal() || loop.Now() < refresh_time_) return;
+  const uint32_t active_key_id = lease_->group()->active_key_id();
+  const bool has_old_key = active_key_id != 0 && active_key_id != KeyRing::ReadKeyId(lease_->ticket());
+  const bool is_old = loop.GetWallTime() + (kTicketLifetime / 2) > WallTime(ticket_.expiry_unix_s() * 1s);
+  // The delay spreads the renewals of all playbacks after the activation of a key.
+  refresh_time_ =
+      loop.Now() + (kMinRefreshInterval / 2) + Duration(loop.GenerateRandom() % (kMinRefreshInterval / 2).count());
+  refresh_ = has_old_key || is_old ? StartRenewal({}) : nullptr;
+}
+
+Task<std::shared_ptr<PlaybackMedia>> StreamAccess::LoadMedia(RequestScope scope) {
+  if (media_) co_return media_;
+  const uint64_t epoch = ticket_.resume_epoch();
+  std::optional<Result<std::shared_ptr<PlaybackMedia>>> media;
+  const Lifetime lifetime;
+  context_.media.LoadMedia(lease_->group(), lease_->ticket(), claims_.renditions(), lifetime.Bind([&](auto loaded) {
+    media = std::move(loaded);
+    waiter_.NotifyAll();
+  }));
+  while (!media) {
+    const Result<> woken = co_await waiter_.Wait(scope, "the nodes have not sent the title's manifests");
+    if (!woken) co_return ForwardError(woken);
+  }
+  if (*media) co_return epoch == ticket_.resume_epoch() ? media_ = **media : nullptr;
+  const Error error = media->error();
+  // Players repeat a request after status 409, and this one would fail in the same way.
+  if (error.code == ErrorCode::kFailedPrecondition) co_return MakeError(ErrorCode::kInternal, "{}", error.message);
+  if (!IsOfTicket(error) && error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kResourceExhausted)
+    co_return std::unexpected(error);
+  DistrustTicket(error);
+  for (const TimePoint end_time = context_.runtime.loop.Now() + kMediaRetryDelay;
+       context_.runtime.loop.Now() < end_time;) {
+    const Result<> woken = co_await waiter_.Wait(scope, error.message, end_time);
+    if (!woken) co_return ForwardError(woken);
+  }
+  co_return nullptr;
+}
+
+}  // namespace stripecast

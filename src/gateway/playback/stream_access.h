@@ -1,0 +1,89 @@
+#pragma once
+
+#include "auth/url_claims.pb.h"
+#include "client/api/stream_api.h"
+#include "gateway/cache/stream_lease.h"
+#include "gateway/playback/playback_context.h"
+#include "gateway/playback/request_waiter.h"
+
+namespace stripecast {
+
+// Sets the ticket and the addresses that the token of a playback carries.
+void AddGrantToClaims(const StreamGrant& grant, proto::PlaybackClaims& claims);
+
+// A playback's current ticket, its lease and its media. It starts from the ticket in the playback's token, and needs a
+// head-end only once the nodes reject that. Not thread-safe.
+class StreamAccess {
+ public:
+  // What a request may do if the stream has no reservation.
+  enum class Restart : uint8_t {
+    kNever,      // Fail, since the stream may have stopped after the request began.
+    kOnce,       // Admit the stream again.
+    kWithRetry,  // The same, and wait for capacity if the player does not report.
+    kForStop,    // Get a ticket that serves only a final report.
+  };
+
+  struct Need {
+    Restart restart = Restart::kNever;
+    std::optional<uint64_t> report_sequence;  // The stream is not admitted again for an outdated report.
+  };
+
+  // The referents must outlive the object. `waiter` is notified of each change.
+  StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter);
+
+  // Continues with the ticket of `grant`.
+  void AdoptGrant(const StreamGrant& grant);
+  // Succeeds at a moment at which the lease is valid. Pass media on without a further wait.
+  Task<> Authorize(RequestScope scope, Need need);
+  // Succeeds once nodes have shown that the ticket is authentic and its viewer current, with or without a reservation.
+  Task<> Identify(RequestScope scope, Need need);
+  // Call it after one of the two above, and again after either if it returns null.
+  Task<std::shared_ptr<PlaybackMedia>> LoadMedia(RequestScope scope);
+  // Makes the next Authorize ask the nodes again, because one has rejected the ticket with `error`.
+  void DistrustTicket(const Error& error);
+  // Makes the requests that have begun so far restart nothing.
+  void RecordStop() { stop_time_ = context_.runtime.loop.Now(); }
+
+  // See StreamLease::HoldStream. It also applies to later tickets.
+  void HoldStream(TimePoint end_time);
+  // Renews a ticket that will soon expire or has an old key. Call it about once a second while the playback is in use.
+  void RefreshTicket();
+
+  // Null until the first call of Authorize or Identify has a ticket. It changes with the ticket.
+  [[nodiscard]] const std::shared_ptr<StreamLease>& lease() const { return lease_; }
+  // The latest result of LoadMedia, while that fits the ticket.
+  [[nodiscard]] const std::shared_ptr<PlaybackMedia>& media() const { return media_; }
+  // Returns that of the player's latest report on the nodes, or 0 if they have shown none.
+  [[nodiscard]] uint64_t GetStoredGeneration() const;
+  // These require a lease.
+  [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+  [[nodiscard]] StreamGrant GetGrant() const;
+
+ private:
+  struct Renewal {
+    Need need;
+    std::optional<Error> error;
+    bool is_done = false;
+  };
+
+  // Runs until `is_sufficient` holds for the lease.
+  Task<> AwaitLease(RequestScope scope, Need need, bool (*is_sufficient)(StreamLease&));
+  // Returns the renewal in progress, which ends once nobody keeps the result.
+  std::shared_ptr<Renewal> StartRenewal(Need need);
+  void OpenLease(std::string signed_ticket, const proto::GroupConfig& group);
+
+  const PlaybackContext& context_;
+  const proto::PlaybackClaims& claims_;
+  RequestWaiter& waiter_;
+  proto::Ticket ticket_;
+  std::shared_ptr<StreamLease> lease_;
+  std::shared_ptr<PlaybackMedia> media_;
+  TimePoint hold_end_time_;
+  TimePoint stop_time_ = TimePoint::min();
+  std::weak_ptr<Renewal> renewal_;
+  std::shared_ptr<Renewal> refresh_;
+  TimePoint refresh_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(node_gateway DEPENDS stripecast_node_http)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "node/positions/position_service.h"
+
+namespace stripecast {
+
+// The streams that gateways have asked this node to keep attached, so that the owner's polls keep their reservations.
+// A hold outlasts the gateway's connection, and ends with its ticket. Not thread-safe.
+class StreamHolds {
+ public:
+  StreamHolds(EventLoop& loop, PositionService& positions) : loop_(loop), positions_(positions) {}
+
+  // `ticket` has passed CheckUnitFence. An earlier hold is never shortened.
+  void HoldStream(const proto::Ticket& ticket, Duration duration);
+  void EndHoldIfFenced(StreamId id);
+  [[nodiscard]] Duration GetRemainingTime(StreamId id) const;
+  [[nodiscard]] size_t size() const { return holds_.size(); }
+
+ private:
+  struct Hold {
+    proto::Ticket ticket;
+    AttachmentId attachment_id{};
+    TimePoint end_time;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void EndHold(StreamId id);
+
+  EventLoop& loop_;
+  PositionService& positions_;
+  std::map<StreamId, Hold> holds_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,174 @@
+#pragma once
+
+#include "gateway/playback/playback_starter.h"
+#include "gateway/playback/segment_index.h"
+#include "packaging/segmenter/test_movie_header.h"
+#include "tests/simulation/system/continuity_fixture.h"
+
+namespace stripecast {
+
+// A gateway without its HTTP server, on a host of its own.
+struct SimulatedGateway {
+  SimulatedGateway(SimulatedCluster& cluster, const std::string& name, double link_mbit)
+      : process(cluster.world(), name),
+        options{.headends = cluster.headend_urls(), .link_mbit = link_mbit},
+        capacity({.link_mbit = link_mbit}, /*takeover_reserve_mbit=*/0),
+        cache(process.runtime().metrics, size_t{64} << 20),
+        playbacks(process.runtime(), cluster.keys(), options, capacity, cache),
+        starter(process.loop(), playbacks) {
+    process.host().link_mbit = link_mbit;
+  }
+  SimulatedGateway(const SimulatedGateway&) = delete;
+  SimulatedGateway& operator=(const SimulatedGateway&) = delete;
+  ~SimulatedGateway() { process.Kill(); }
+
+  [[nodiscard]] double CountFetches() {
+    return GetCounter(process.runtime().metrics, "gateway_unit_fetches_total", "").Value();
+  }
+
+  SimulatedProcess process;
+  GatewayOptions options;
+  GatewayCapacity capacity;
+  UnitCache cache;
+  PlaybackTable playbacks;
+  PlaybackStarter starter;
+};
+
+inline AbortFlag MakeOpenConnection() { return std::make_shared<std::atomic<bool>>(false); }
+
+// Requests a video segment of the playback with `claims`, on the gateway's loop.
+inline void RequestSegment(SimulatedGateway& gateway, const proto::PlaybackClaims& claims, RenditionIndex rendition,
+                           UnitIndex segment, Completion<Playback::File> done) {
+  gateway.process.loop().Post([=, &gateway, done = std::move(done)]() mutable {
+    gateway.playbacks.GetPlayback(claims).ReadFile(fmt::format("{}/0/{}.m4s", rendition, segment), claims,
+                                                   MakeOpenConnection(), std::move(done));
+  });
+}
+
+// A player without reports that buffers kBufferedSegmentCount segments of 2 s. Its downlink takes no time.
+class GatewayPlayer {
+ public:
+  static constexpr UnitIndex kBufferedSegmentCount = 3;
+
+  GatewayPlayer(SimulatedGateway& gateway, proto::PlaybackClaims claims)
+      : gateway_(gateway),
+        loop_(gateway.process.loop()),
+        claims_(std::move(claims)),
+        request_timer_(loop_.CreateTimer([this] { RequestNextSegment(); })) {}
+
+  // Fills the buffer from `segment` on, and stays paused.
+  void Seek(UnitIndex segment) {
+    first_segment_ = next_segment_ = segment;
+    start_time_.reset();
+    RequestNextSegment();
+  }
+  // Requires a full buffer.
+  void Unpause() {
+    start_time_ = loop_.Now();
+    ScheduleRequest();
+  }
+
+  [[nodiscard]] bool HasFullBuffer() const { return fetched_count() >= kBufferedSegmentCount; }
+  [[nodiscard]] UnitIndex fetched_count() const { return next_segment_ - first_segment_; }
+  [[nodiscard]] bool has_stalled() const { return stall_duration_ > 0s; }
+
+  // At each of `segments`, the player continues with the next rendition.
+  void set_quality_change_segments(std::set<UnitIndex> segments) { quality_change_segments_ = std::move(segments); }
+
+ private:
+  [[nodiscard]] TimePoint GetDeadline() const { return *start_time_ + stall_duration_ + (2s * fetched_count()); }
+
+  void ScheduleRequest() {
+    if (start_time_) {
+      request_timer_->StartAt(GetDeadline() - (2s * (kBufferedSegmentCount - 1)));
+    } else if (!HasFullBuffer()) {
+      request_timer_->StartAfter(0s);
+    }
+  }
+
+  void RequestNextSegment() {
+    if (quality_change_segments_.erase(next_segment_) > 0)
+      rendition_ = (rendition_ + 1) % std::popcount(claims_.renditions());
+    RequestSegment(gateway_, claims_, rendition_, next_segment_, [this](const Result<Playback::File>& segment) {
+      EXPECT_TRUE(segment) << segment.error().message;
+      if (start_time_) stall_duration_ += std::max<Duration>(loop_.Now() - GetDeadline(), 0s);
+      ++next_segment_;
+      ScheduleRequest();
+    });
+  }
+
+  SimulatedGateway& gateway_;
+  EventLoop& loop_;
+  proto::PlaybackClaims claims_;
+  std::set<UnitIndex> quality_change_segments_;
+  RenditionIndex rendition_ = 0;
+  UnitIndex first_segment_ = 0;
+  UnitIndex next_segment_ = 0;
+  std::optional<TimePoint> start_time_;
+  Duration stall_duration_{};
+  std::unique_ptr<Timer> request_timer_;
+};
+
+inline int CountStalledPlayers(const std::deque<GatewayPlayer>& players) {
+  return static_cast<int>(std::ranges::count_if(players, &GatewayPlayer::has_stalled));
+}
+
+class GatewayFixture : public ContinuityFixture {
+ protected:
+  static constexpr size_t kUnitLength = 100'000;
+
+  using ContinuityFixture::ContinuityFixture;
+
+  // The units have no samples, which a gateway does not notice.
+  static SyntheticTitle CreateRendition(size_t unit_length, int64_t unit_count) {
+    proto::MediaDescription description;
+    description.set_format_version(kMediaDescriptionVersion);
+    description.set_movie_header(WriteMovieHeader());
+    proto::MediaTrack& track = *description.add_tracks();
+    track.set_track_id(1);
+    track.set_end_decode_time(2 * unit_count);
+    for (int64_t unit = 0; unit < unit_count; ++unit) {
+      description.add_unit_offsets(unit * unit_length);
+      track.add_decode_times(2 * unit);
+      track.add_sample_counts(1);
+      track.add_byte_counts(unit_length);
+    }
+    return {.units = std::vector<SourceUnit>(unit_count, {Buffer::AllocateZeroed(unit_length), 2s}),
+            .media_description = description.SerializeAsString()};
+  }
+
+  void SaveRenditions(const std::string& name, int rendition_count, int unit_count) {
+    world_.RunFor(5s);
+    std::deque<SyntheticTitle> titles;
+    IngestRequest request{name};
+    for (int index = 0; index < rendition_count; ++index) {
+      const SyntheticTitle& title = titles.emplace_back(CreateRendition(kUnitLength * (10 - index) / 10, unit_count));
+      request.renditions.emplace_back([&title] { return title.CreateSource(); });
+    }
+    const auto client = TitleClient::Create(ingest_process_.runtime(), *backend_, cluster_.token());
+    const auto saved = world_.Await<IngestResult>([&](auto done) { client->IngestTitle(request, done); });
+    ASSERT_TRUE(saved) << saved.error().message;
+  }
+
+  // Starts a playback through a link of its own, and returns the claims of its URL.
+  Result<proto::PlaybackClaims> StartPlayback(SimulatedGateway& gateway, const std::string& title) {
+    proto::LinkClaims link;
+    link.set_link_id(++last_link_id_);
+    link.set_title(title);
+    link.set_expiry_unix_s((gateway.process.loop().GetWallTime() + 24h).time_since_epoch() / 1s);
+    return world_.Await<proto::PlaybackClaims>([&](auto done) {
+      gateway.starter.StartPlayback(link, StreamId{}, {MakeOpenConnection()},
+                                    [done](const Retryable<StartedPlayback>& started) mutable {
+                                      if (!started) return done(std::unexpected<Error>(started.error()));
+                                      proto::PlaybackClaims claims = started->claims;
+                                      AddSegmentIndexes(started->files.presentation(), claims);
+                                      done(claims);
+                                    });
+    });
+  }
+
+  std::unique_ptr<HeadendClient> backend_ = cluster_.CreateClient(ingest_process_);
+  uint64_t last_link_id_ = 0;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,209 @@
+#include "tests/simulation/system/gateway_fixture.h"
+
+namespace stripecast {
+namespace {
+
+class GatewayTest : public GatewayFixture {
+ protected:
+  explicit GatewayTest(const ClusterPlan& plan = MakePlan(8)) : GatewayFixture(plan) { SaveRenditions("film", 1, 150); }
+
+  Result<Playback::File> FetchSegment(SimulatedGateway& gateway, const proto::PlaybackClaims& claims,
+                                      UnitIndex segment) {
+    return world_.Await<Playback::File>([&](auto done) { RequestSegment(gateway, claims, 0, segment, done); });
+  }
+
+  Result<> Report(SimulatedGateway& gateway, const proto::PlaybackClaims& claims, Duration position,
+                  PlayerState state) {
+    const PlayerReport report{.presentation_time = position,
+                              .state = state,
+                              .receive_time = gateway.process.loop().Now(),
+                              .is_aborted = MakeOpenConnection()};
+    return world_.Await<void>([&](auto done) { gateway.playbacks.GetPlayback(claims).ReportPosition(report, done); });
+  }
+
+  proto::StreamInfo LookUpStream(const proto::PlaybackClaims& claims) {
+    return world_
+        .Await<proto::StreamInfo>(
+            [&](auto done) { StreamApi(*backend_).LookUpStream(StreamId{claims.stream_id()}, done); })
+        .value();
+  }
+
+  // Returns the time until the acknowledgement.
+  Duration RevokeStream(const proto::PlaybackClaims& claims) {
+    const TimePoint start_time = ingest_process_.loop().Now();
+    EXPECT_TRUE(
+        world_.Await<void>([&](auto done) { StreamApi(*backend_).RevokeStream(StreamId{claims.stream_id()}, done); }));
+    return ingest_process_.loop().Now() - start_time;
+  }
+
+  // Plays for a minute on `gateway_`, and calls `inject_fault` after 10 s.
+  void ExpectNoStallThrough(const std::function<void()>& inject_fault) {
+    std::deque<GatewayPlayer> players;
+    for (UnitIndex index = 0; index < 8; ++index) {
+      players.emplace_back(gateway_, StartPlayback(gateway_, "film").value()).Seek(13 * index);
+      world_.RunFor(1300ms);
+      players.back().Unpause();
+    }
+    world_.RunFor(10s);
+    inject_fault();
+    world_.RunFor(50s);
+    EXPECT_EQ(CountStalledPlayers(players), 0);
+    for (const GatewayPlayer& player : players) EXPECT_GE(player.fetched_count(), 30);
+    gateway_.process.Kill();
+  }
+
+  SimulatedGateway gateway_{cluster_, "gateway-0", 1000};
+  SimulatedGateway other_gateway_{cluster_, "gateway-1", 1000};
+};
+
+TEST_F(GatewayTest, FetchesAUnitOnceForAllPlaybacks) {
+  std::vector<proto::PlaybackClaims> playbacks;
+  for (int index = 0; index < 10; ++index) playbacks.push_back(StartPlayback(gateway_, "film").value());
+  size_t served_count = 0;
+  for (const proto::PlaybackClaims& claims : playbacks)
+    RequestSegment(gateway_, claims, 0, 0, [&](const auto& segment) { served_count += segment ? 1 : 0; });
+  world_.RunFor(1s);
+  EXPECT_EQ(served_count, playbacks.size());
+  EXPECT_EQ(gateway_.CountFetches(), 2);  // The next segment is fetched ahead.
+}
+
+TEST_F(GatewayTest, AColdGatewayServesAndStoresPositionsWithoutHeadends) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  gateway_.process.Kill();
+  cluster_.ListServers("headend").front()->Kill();
+  GetNode(claims.stream_id() % 8).Kill();  // The first whose address the token has.
+  for (UnitIndex segment = 0; segment < 16; ++segment) EXPECT_TRUE(FetchSegment(other_gateway_, claims, segment));
+  EXPECT_TRUE(Report(other_gateway_, claims, 20s, PlayerState::kStopped));
+  cluster_.ListServers("headend").front()->Start();
+  world_.RunFor(20s);
+  EXPECT_EQ(LookUpStream(claims).position_s(), 20);
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+}
+
+TEST_F(GatewayTest, ARevocationHoldsAtOnceInTheCacheAndWaitsForNoLease) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  ASSERT_TRUE(FetchSegment(gateway_, claims, 0));
+  EXPECT_LT(RevokeStream(claims), 200ms);
+  EXPECT_EQ(FetchSegment(gateway_, claims, 0).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(GatewayTest, AGatewayThatWasPausedThroughARevocationServesNothing) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  const proto::PlaybackClaims other_claims = StartPlayback(gateway_, "film").value();
+  ASSERT_TRUE(FetchSegment(gateway_, claims, 0));
+  gateway_.process.SetPaused(true);
+  // This request runs before the gateway reads the nodes' notices.
+  std::optional<Result<Playback::File>> segment;
+  RequestSegment(gateway_, claims, 0, 0, [&](auto result) { segment = std::move(result); });
+  RevokeStream(claims);
+  gateway_.process.SetPaused(false);
+  ASSERT_TRUE(world_.RunUntil([&] { return segment.has_value(); }));
+  ASSERT_FALSE(*segment);
+  EXPECT_EQ(segment->error().code, ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(FetchSegment(gateway_, other_claims, 0));
+}
+
+TEST_F(GatewayTest, ReportsWithoutNumbersKeepTheirOrderAcrossGatewaysWithWrongClocks) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  gateway_.process.host().wall_clock_error += 1h;
+  for (const int position_s : {100, 20, 60, 10}) {
+    SimulatedGateway& gateway = position_s >= 60 ? gateway_ : other_gateway_;
+    ASSERT_TRUE(Report(gateway, claims, position_s * 1s, PlayerState::kPaused));
+    EXPECT_EQ(LookUpStream(claims).position_s(), position_s);
+  }
+}
+
+TEST_F(GatewayTest, OnlyTheGatewayWithTheLatestRequestReservesCapacity) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  for (SimulatedGateway* gateway : {&other_gateway_, &gateway_, &other_gateway_}) {
+    ASSERT_TRUE(FetchSegment(*gateway, claims, 0));
+    world_.RunFor(2s);
+    EXPECT_DOUBLE_EQ(gateway->capacity.GetStatus().reserved_mbit, 0.4);
+    EXPECT_DOUBLE_EQ(gateway_.capacity.GetStatus().reserved_mbit + other_gateway_.capacity.GetStatus().reserved_mbit,
+                     0.4);
+  }
+}
+
+TEST_F(GatewayTest, APlayerWithoutReportsKeepsItsReservationUntilAMinuteAfterItsMediaEvenWithoutItsGateway) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  for (UnitIndex segment = 0; segment < 50; ++segment) ASSERT_TRUE(FetchSegment(gateway_, claims, segment));
+  world_.RunFor(1s);
+  gateway_.process.Kill();
+  world_.RunFor(155s);
+  EXPECT_EQ(LookUpStream(claims).state(), "playing");
+  world_.RunFor(12s);
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+}
+
+TEST_F(GatewayTest, APlayerThatReportsAPauseKeepsItsReservationForHalfAnHour) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kPaused));
+  world_.RunFor(29min + 55s);
+  EXPECT_EQ(LookUpStream(claims).state(), "paused");
+  EXPECT_GT(gateway_.capacity.GetStatus().reserved_mbit, 0);
+  world_.RunFor(15s);
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+  EXPECT_EQ(gateway_.capacity.GetStatus().reserved_mbit, 0);
+}
+
+TEST_F(GatewayTest, PlaysThroughADeadNode) {
+  ExpectNoStallThrough([this] { GetNode(2).CutPower(); });
+}
+TEST_F(GatewayTest, PlaysThroughAPausedNode) {
+  ExpectNoStallThrough([this] { GetNode(2).SetPaused(true); });
+}
+TEST_F(GatewayTest, PlaysThroughASlowNode) {
+  ExpectNoStallThrough([this] { GetNode(2).host().link_mbit = 0.1; });
+}
+
+class DualParityGatewayTest : public GatewayTest {
+ protected:
+  static ClusterPlan MakeDualParityPlan() {
+    ClusterPlan plan = MakePlan(8);
+    plan.headend.parity_count = 2;
+    return plan;
+  }
+
+  DualParityGatewayTest() : GatewayTest(MakeDualParityPlan()) {}
+};
+
+TEST_F(DualParityGatewayTest, PlaysThroughADeadAndAPausedNode) {
+  ExpectNoStallThrough([this] {
+    GetNode(2).CutPower();
+    GetNode(5).SetPaused(true);
+  });
+}
+
+class FullGroupGatewayTest : public GatewayTest {
+ protected:
+  FullGroupGatewayTest() : GatewayTest(MakePlan(4, /*link_mbit=*/4)) {}
+};
+
+TEST_F(FullGroupGatewayTest, APlayerThatReturnsAfterAPauseOf150SecondsComesBeforeNewViewers) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  for (UnitIndex segment = 0; segment < 15; ++segment) ASSERT_TRUE(FetchSegment(gateway_, claims, segment));
+  world_.RunFor(120s);
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+  EXPECT_EQ(gateway_.capacity.GetStatus().reserved_mbit, 0);
+  std::vector<proto::PlaybackClaims> others;
+  for (int attempt = 0; attempt < 60; ++attempt, world_.RunFor(500ms)) {
+    const auto other = StartPlayback(other_gateway_, "film");
+    if (other) ASSERT_TRUE(Report(other_gateway_, others.emplace_back(*other), 0s, PlayerState::kPaused));
+  }
+  ASSERT_LT(others.size(), 50);
+
+  std::optional<Result<Playback::File>> segment;
+  RequestSegment(gateway_, claims, 0, 15, [&](auto result) { segment = std::move(result); });
+  world_.RunFor(10s);
+  ASSERT_FALSE(segment);
+  ASSERT_TRUE(Report(other_gateway_, others.front(), 0s, PlayerState::kStopped));
+  // New viewers ask far more often than the gateway does.
+  for (; LookUpStream(claims).state() == "stopped" && !segment; world_.RunFor(20ms)) {
+    if (StartPlayback(other_gateway_, "film")) ASSERT_EQ(LookUpStream(claims).state(), "playing");
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return segment.has_value(); }));
+  EXPECT_TRUE(*segment);
+}
+
+}  // namespace
+}  // namespace stripecast
