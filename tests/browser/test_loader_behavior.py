@@ -77,6 +77,22 @@ def test_its_own_outage_costs_no_bytes_and_blames_no_node(
     assert sum(network.byte_counts[port] for port in list_node_ports(cluster)) < 1.05 * media_bytes
 
 
+def test_a_skip_inside_a_long_buffer_makes_a_prefetch_urgent(
+    cluster: LocalCluster, film: Path, network: EmulatedNetwork, page: LoaderPage
+) -> None:
+    page.evaluate_script("bufferTargetSeconds = 30")
+    page.start_playback("hls", ingest_film(cluster, film))
+    page.wait_for_position(0)
+    page.intercept_unit(page.get_video_track(), 13, network.silent_ports.add)
+    wait_until(
+        lambda: network.silent_ports and page.evaluate_script("video.buffered.end(0) > 23.5"), "a node is silent"
+    )
+    assert page.get_position_s() < 15 and page.list_requests("avoid=") == []
+    page.evaluate_script("seekTo(21)")
+    page.wait_for_position(29)
+    assert page.judge_frames().defects == []
+
+
 def test_a_loader_that_reaches_no_node_becomes_a_gateway_playback(
     cluster: LocalCluster, film: Path, network: EmulatedNetwork, page: LoaderPage
 ) -> None:

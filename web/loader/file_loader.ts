@@ -2,7 +2,7 @@ import type { GatewayClient } from "./gateway_client.js";
 import { createAbortError } from "./http_error.js";
 import { NodeHealth } from "./node_health.js";
 import { findSegment, getSegment, type Segment, type SegmentMap } from "./segment_map.js";
-import { canSurviveFailover, decideUrgency, MAX_WITHHOLDING_MS, type Playhead } from "./startup_policy.js";
+import { canSurviveFailover, decideUrgency, MAX_WITHHOLDING_MS, type Playhead, reviseLead } from "./startup_policy.js";
 import { TrackClient } from "./track_client.js";
 import { joinChunks, type Progress } from "./transfer.js";
 
@@ -19,17 +19,38 @@ class SegmentDownload {
   readonly result: Promise<ArrayBuffer>;
   progress: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
   onProgress: () => void = () => undefined;
+  private fetchController = new AbortController();
 
   constructor(
     readonly track: TrackClient,
     readonly segment: Segment,
-    deadlineMs: number | null,
+    private deadlineMs: number | null,
   ) {
+    this.controller.signal.addEventListener("abort", () => this.fetchController.abort());
+    this.result = this.fetchSegment();
+  }
+
+  /** Starts again if the segment is now due much earlier. */
+  reviseDeadline(playhead: Playhead): void {
+    const leadMs = reviseLead(this.segment, playhead, (this.deadlineMs ?? 0) - performance.now());
+    if (leadMs === null) return;
+    this.deadlineMs = performance.now() + leadMs;
+    this.fetchController.abort();
+  }
+
+  private async fetchSegment(): Promise<ArrayBuffer> {
     const onProgress = (progress: Progress): void => {
       this.progress = progress;
       this.onProgress();
     };
-    this.result = track.fetchSegment(segment, { deadlineMs, signal: this.controller.signal, onProgress });
+    for (;;) {
+      const { signal } = (this.fetchController = new AbortController());
+      try {
+        return await this.track.fetchSegment(this.segment, { deadlineMs: this.deadlineMs, signal, onProgress });
+      } catch (error) {
+        if (!signal.aborted || this.controller.signal.aborted) throw error;
+      }
+    }
   }
 
   /** Returns the result, unless `signal` aborts the download first. */
@@ -44,6 +65,7 @@ class SegmentDownload {
 export class FileLoader {
   private readonly health = new NodeHealth();
   private readonly tracks = new Map<string, Promise<TrackClient>>();
+  private readonly downloads = new Set<SegmentDownload>();
   private readonly prefetches = new Map<SegmentMap["kind"], SegmentDownload>();
   private readonly requestedEndSeconds = new Map<SegmentMap["kind"], number>();
 
@@ -73,6 +95,11 @@ export class FileLoader {
     return joinChunks(chunks);
   }
 
+  /** Call it after a seek or a change of speed. */
+  reviseDeadlines(): void {
+    this.downloads.forEach((download) => download.reviseDeadline(this.getPlayhead()));
+  }
+
   private openTrack(directory: string): Promise<TrackClient> {
     let track = this.tracks.get(directory);
     if (track === undefined) {
@@ -99,7 +126,8 @@ export class FileLoader {
       const { progress } = download;
       onProgress({ ...progress, totalBytes: Math.max(segment.expectedLength, progress.loadedBytes + 1) });
     };
-    const data = await download.awaitResult(signal);
+    this.downloads.add(download);
+    const data = await download.awaitResult(signal).finally(() => this.downloads.delete(download));
     onProgress({ ...download.progress, totalBytes: data.byteLength });
     if (urgency.leadMs === null && urgency.playableMs !== null) {
       const delayMs = track.earliestStartMs - performance.now();

@@ -88,8 +88,9 @@ export class GatewayClient {
     this.openPlayback(this.resumeRequest).then(
       () => (this.delivery = "gateway"),
       (error: unknown) => {
-        // Without a response, the resume may have ended the earlier URL, and only its repetition gets the new one.
-        if (error instanceof HttpError) this.delivery = "direct";
+        // Unless it was refused, the resume may have ended the earlier URL, and only its repetition gets the new one.
+        if (error instanceof HttpError && (error.status < 500 || error.code === "resource_exhausted"))
+          this.delivery = "direct";
         this.conversionMs = performance.now() + (error instanceof HttpError ? CONVERSION_INTERVAL_MS : 0);
       },
     );

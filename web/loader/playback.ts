@@ -58,6 +58,7 @@ export class Playback {
     this.dashUrl = `${this.url}manifest.mpd`;
     this.files = new FileLoader(gateways, () => this.getPlayhead(), this.signal);
     this.tracker = new PlayheadTracker(options.video, this.positionSeconds, this.signal);
+    addListener(options.video, ["seeking", "ratechange"], this.signal, () => this.files.reviseDeadlines());
     if (options.reportsPosition === false) return;
     const sendReport = this.sendReport.bind(this);
     reportPositions(options.video, this.tracker, sendReport, this.handleReportFailure.bind(this), this.signal);

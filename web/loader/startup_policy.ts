@@ -7,6 +7,9 @@ const ALIGNMENT_SECONDS = 0.25;
 const MAX_SEGMENT_SECONDS = 12;
 /** Nodes treat any shorter time to a deadline as this one. */
 const MIN_NODE_LEAD_SECONDS = 3;
+/** Nodes give a unit only spare capacity until it is due within this time. */
+const SCHEDULED_LEAD_MS = 6000;
+const DEADLINE_TOLERANCE_MS = 1000;
 
 export interface TimeSpan {
   startSeconds: number;
@@ -40,4 +43,14 @@ export function decideUrgency(segment: TimeSpan, playhead: Playhead, previousEnd
 /** Returns whether a segment that is due in `playableMs`, and needs `remainingMs` more, would survive a failover. */
 export function canSurviveFailover(remainingMs: number, playableMs: number): boolean {
   return remainingMs + FAILOVER_SLACK_MS <= playableMs;
+}
+
+/**
+ * A skip inside the buffer, or a higher speed, makes a prefetch urgent, and a library lets its request run. Returns the
+ * lead with which to repeat a request that has claimed `claimedLeadMs` from now, or null to keep it.
+ */
+export function reviseLead(segment: TimeSpan, playhead: Playhead, claimedLeadMs: number): number | null {
+  const leadMs = (1000 * Math.max(0, segment.startSeconds - playhead.seconds)) / (playhead.rate || 1);
+  const isOutdated = claimedLeadMs > Math.max(SCHEDULED_LEAD_MS, leadMs + DEADLINE_TOLERANCE_MS);
+  return isOutdated && segment.endSeconds > playhead.seconds ? leadMs : null;
 }

@@ -54,7 +54,11 @@ void GatewayClient::HandleConversion(const Result<HttpResponse>& response) {
   if (!response) return;
   const ApiResult answer = DecodeApiResult(*response);
   converted_directory_ = answer ? ResolveTarget(playback_->open_target, answer->value("url", "")).value_or("") : "";
-  delivery_ = converted_directory_.empty() ? Delivery::kDirect : Delivery::kGateway;
+  if (!converted_directory_.empty()) {
+    delivery_ = Delivery::kGateway;
+  } else if (answer || response->status < 500 || answer.error().code == ErrorCode::kResourceExhausted) {
+    delivery_ = Delivery::kDirect;
+  }
 }
 
 }  // namespace stripecast
