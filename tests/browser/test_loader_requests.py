@@ -129,6 +129,12 @@ class FaultyCluster(ExitStack):
         units = range(self._first_unit, self._first_unit + UNIT_COUNT)
         return [request for request in self.requests if request.get_unit() in units]
 
+    def list_reported_positions(self) -> list[float]:
+        """Returns those of the units from the third on that both players play to their end."""
+        reports = (json.loads(request.body) for request in self.requests if request.path.endswith("/position"))
+        positions = (report["position_s"] - SEGMENT_S * self._first_unit for report in reports)
+        return [position for position in positions if 2 <= position / SEGMENT_S < UNIT_COUNT - 4]
+
     def summarize_requests(self) -> dict[str, object]:
         units = [
             (request.server, request.path, request.query.get("avoid"), "deadline_ms" in request.query, request.range)
@@ -174,6 +180,7 @@ def test_http_tuned_makes_the_requests_of_the_loader(
     assert tuned.remaining_faults == [] and report.result()["reconstructed_units"] >= 4
     assert report.result()["max_sender_switches"] >= 6
     assert tuned.summarize_requests() == real.summarize_requests()
+    assert tuned.list_reported_positions() == pytest.approx(real.list_reported_positions(), abs=0.5)
     for requests in zip(tuned.list_unit_requests(), real.list_unit_requests()):
         # Nodes take an earlier deadline for 3 s.
         tuned_ms, real_ms = (max(3000, int(request.query.get("deadline_ms", ["0"])[0])) for request in requests)

@@ -68,6 +68,7 @@ export class FileLoader {
   private readonly downloads = new Set<SegmentDownload>();
   private readonly prefetches = new Map<SegmentMap["kind"], SegmentDownload>();
   private readonly requestedEndSeconds = new Map<SegmentMap["kind"], number>();
+  private videoTrack: TrackClient | null = null;
 
   /** `signal` ends the requests that no library has made. */
   constructor(
@@ -95,6 +96,13 @@ export class FileLoader {
     return joinChunks(chunks);
   }
 
+  /** Returns null unless the video segment at `seconds` is one unit, whose times the map then has. */
+  findUnitEnd(seconds: number): number | null {
+    const map = this.videoTrack?.map;
+    const segment = map && getSegment(map, map.segment_times.findIndex((time) => time > seconds * map.timescale) - 1);
+    return segment?.units.length === 1 ? segment.endSeconds : null;
+  }
+
   /** Call it after a seek or a change of speed. */
   reviseDeadlines(): void {
     this.downloads.forEach((download) => download.reviseDeadline(this.getPlayhead()));
@@ -117,6 +125,7 @@ export class FileLoader {
     onProgress: ProgressListener,
   ): Promise<ArrayBuffer> {
     const { kind } = track.map;
+    if (kind === "video") this.videoTrack = track;
     const urgency = decideUrgency(segment, this.getPlayhead(), this.requestedEndSeconds.get(kind) ?? null);
     this.requestedEndSeconds.set(kind, segment.endSeconds);
     const download =

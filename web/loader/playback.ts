@@ -61,7 +61,15 @@ export class Playback {
     addListener(options.video, ["seeking", "ratechange"], this.signal, () => this.files.reviseDeadlines());
     if (options.reportsPosition === false) return;
     const sendReport = this.sendReport.bind(this);
-    reportPositions(options.video, this.tracker, sendReport, this.handleReportFailure.bind(this), this.signal);
+    const findUnitEnd = this.files.findUnitEnd.bind(this.files);
+    reportPositions(
+      options.video,
+      this.tracker,
+      findUnitEnd,
+      sendReport,
+      this.handleReportFailure.bind(this),
+      this.signal,
+    );
     if (typeof window !== "undefined") addListener(window, ["pagehide"], this.signal, () => void this.reportStop());
   }
 

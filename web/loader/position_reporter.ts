@@ -1,4 +1,7 @@
-const REPORT_INTERVAL_MS = 1000;
+const MIN_REPORT_INTERVAL_MS = 1000;
+const MAX_REPORT_INTERVAL_MS = 2000;
+/** A report follows the start of a unit by this much. */
+const UNIT_MARGIN_MS = 100;
 
 export type PlayerState = "playing" | "seeking" | "stalled" | "paused" | "stopped";
 
@@ -45,12 +48,14 @@ export function addListener(
 }
 
 /**
- * Reports each change of state at once, in place of a report in flight, and otherwise every second unless the video is
- * paused or has ended. `onFailure` returns whether to continue.
+ * Reports each change of state at once, in place of a report in flight, and nothing more while the video is paused or
+ * has ended. A position is stored as its unit, so one report at the start of each suffices while it plays.
+ * `findUnitEnd` returns the end of the unit at a position, if that is known. `onFailure` returns whether to continue.
  */
 export function reportPositions(
   video: HTMLMediaElement,
   tracker: PlayheadTracker,
+  findUnitEnd: (seconds: number) => number | null,
   sendReport: ReportSender,
   onFailure: (error: unknown) => boolean,
   signal: AbortSignal,
@@ -64,7 +69,10 @@ export function reportPositions(
   const startReport = (): void => {
     cancelReport();
     const current = (controller = new AbortController());
-    const nextMs = performance.now() + REPORT_INTERVAL_MS;
+    const { seconds, state } = tracker.getReport();
+    const endSeconds = (state === "playing" ? findUnitEnd(seconds) : null) ?? seconds;
+    const delayMs = (1000 * (endSeconds - seconds)) / (video.playbackRate || 1) + UNIT_MARGIN_MS;
+    const nextMs = performance.now() + Math.min(Math.max(delayMs, MIN_REPORT_INTERVAL_MS), MAX_REPORT_INTERVAL_MS);
     let sentState: PlayerState | undefined;
     const getReport = (): PositionReport => {
       const report = tracker.getReport();

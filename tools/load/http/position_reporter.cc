@@ -3,7 +3,12 @@
 namespace stripecast {
 namespace {
 
-constexpr Duration kReportInterval = 1s;
+// As in web/loader/position_reporter.ts: a playing viewer reports just after the start of each unit.
+Duration GetReportInterval(const HlsPlayback& playback) {
+  if (playback.phase() != HlsPlayback::Phase::kPlaying) return 1s;
+  return std::clamp<Duration>(kGeneratedUnitDuration - (playback.GetPosition() % kGeneratedUnitDuration) + 100ms, 1s,
+                              2s);
+}
 
 std::string_view GetStateName(const HlsPlayback& playback) {
   constexpr std::array kPhaseNames = {"seeking", "playing", "stalled"};
@@ -38,14 +43,15 @@ void PositionReporter::ReportStop(Duration position, Callback<bool> done) {
 void PositionReporter::SendReport() {
   timer_->Cancel();
   const auto create_body = [this] { return FormatReport(playback_->GetPosition(), GetStateName(*playback_)); };
-  request_ = fetcher_.FetchFile({.kind = FileRequest::Kind::kReport, .target = target_, .create_body = create_body}, {},
-                                std::bind_front(&PositionReporter::HandleResponse, this, loop_.Now()));
+  request_ = fetcher_.FetchFile(
+      {.kind = FileRequest::Kind::kReport, .target = target_, .create_body = create_body}, {},
+      std::bind_front(&PositionReporter::HandleResponse, this, loop_.Now() + GetReportInterval(*playback_)));
 }
 
-void PositionReporter::HandleResponse(TimePoint send_time, const Result<DownloadSummary>& response) {
+void PositionReporter::HandleResponse(TimePoint next_report_time, const Result<DownloadSummary>& response) {
   if (!response) return std::exchange(on_rejected_, nullptr)(response.error());
   if (!std::exchange(is_change_acknowledged_, true)) log_.RecordEvent("reported");
-  if (!playback_->is_paused()) timer_->StartAt(send_time + kReportInterval);
+  if (!playback_->is_paused()) timer_->StartAt(next_report_time);
 }
 
 std::string PositionReporter::FormatReport(Duration position, std::string_view state) {

@@ -11,7 +11,7 @@ class PositionReporter {
   // `on_rejected` runs after a final error for any report but the last, and may destroy the reporter.
   PositionReporter(const PlayerContext& context, Fetcher& fetcher, std::string target, Callback<Error> on_rejected);
 
-  // Reports the state of `playback` now, and then every second unless it is paused. Call it after each change by the
+  // Reports the state of `playback` now, and then in each unit unless it is paused. Call it after each change by the
   // viewer. `playback` must exist until ReportStop.
   void ReportChange(const HlsPlayback& playback);
   // Sends the last report. `done` runs when it is answered or has failed a few times, and may destroy the reporter.
@@ -20,7 +20,7 @@ class PositionReporter {
 
  private:
   void SendReport();
-  void HandleResponse(TimePoint send_time, const Result<DownloadSummary>& response);
+  void HandleResponse(TimePoint next_report_time, const Result<DownloadSummary>& response);
   std::string FormatReport(Duration position, std::string_view state);
 
   EventLoop& loop_;
