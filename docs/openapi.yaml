@@ -428,8 +428,8 @@ paths:
           in: query
           schema: {type: string}
           description: >-
-            Only names that contain this text, whatever their case and accents, in natural order. One request examines
-            100,000 names, so a page may be short or empty and still have a `next_after`.
+            Only names that contain each of these words, whatever their case and accents, in natural order. One request
+            examines 100,000 names, so a page may be short or empty and still have a `next_after`.
         - {name: order, in: query, schema: {enum: [natural]}, description: "By Unicode's collation, with numbers by value."}
         - name: brief
           in: query

@@ -31,14 +31,24 @@ def test_lists_and_filters_every_title(
     browser.get(url)
     wait_until(lambda: "tries again" in browser.find_element(By.ID, "messages").text, "the outage is reported")
     cluster.up()
+    wait_until(lambda: browser.find_element(By.ID, "catalog-status").text == "200 titles so far", "one page is loaded")
     wait_until(lambda: scroll_and_list_titles(browser) == names, "all titles are listed in natural order")
 
     filter_input = browser.find_element(By.ID, "filter")
-    for query, expected_names in ((" AMELIE ", ["Amélie"]), ("lodz", ["Łódź"]), ("ALÍEN", ["alien"]), ("dune", [])):
+    for query, expected_names in (
+        (" AMELIE ", ["Amélie"]),
+        ("lodz", ["Łódź"]),
+        ("ALÍEN", ["alien"]),
+        ("202 episode", ["Episode 202"]),
+        ("dune", []),
+    ):
         filter_input.clear()
         filter_input.send_keys(query)
-        assert scroll_and_list_titles(browser) == expected_names
+        wait_until(lambda: scroll_and_list_titles(browser) == expected_names, f"{query!r} finds {expected_names}")
     assert browser.find_element(By.ID, "catalog-status").text == "No title matches the filter."
+    filter_input.clear()
+    filter_input.send_keys("sode")
+    wait_until(lambda: scroll_and_list_titles(browser) == names[2:-2], "a search has several pages")
 
 
 def test_double_click_plays_the_card_of_its_first_click(

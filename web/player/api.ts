@@ -17,6 +17,7 @@ export interface TitlePage {
   account: string;
   titles: Title[];
   has_more: boolean;
+  next_after: string;
 }
 
 /** A GOP with segments that start without a keyframe. */
@@ -33,8 +34,9 @@ export function hasStatus(error: unknown, ...statuses: number[]): boolean {
 
 const linkUrl = new URL(`../links/${encodeURIComponent(location.hash.slice(1))}/`, location.href);
 
-export async function listTitles(after: string): Promise<TitlePage> {
-  const url = new URL(`titles?after=${encodeURIComponent(after)}`, linkUrl);
+export async function listTitles(search: string, after: string): Promise<TitlePage> {
+  const query = `order=natural&search=${encodeURIComponent(search)}&after=${encodeURIComponent(after)}`;
+  const url = new URL(`titles?${query}`, linkUrl);
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw await readHttpError(response);
   return (await response.json()) as TitlePage;

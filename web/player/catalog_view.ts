@@ -1,23 +1,14 @@
-import type { Title } from "./api.js";
+import type { Title, TitlePage } from "./api.js";
 import { getElement } from "./dom.js";
 import type { WatchHistory } from "./history.js";
 
-const CARDS_PER_PAGE = 120;
+/** Covers the pause between two keys, so that typing a word sends one request. */
+const SEARCH_DELAY_MS = 150;
 /** The player shows the duration of the longest track, which can be a few frames more than the title's. */
 const DURATION_TOLERANCE_SECONDS = 0.2;
-const NATURAL_ORDER = new Intl.Collator(undefined, { numeric: true });
-/** Letters that Unicode does not decompose into a base letter and a mark. */
-const BASE_LETTERS: Record<string, string> = { Æ: "AE", Đ: "D", Ł: "L", Ø: "O", Œ: "OE" };
 
-/** Returns `text` without case, accents and outer spaces. */
-function foldText(text: string): string {
-  const unmarked = text
-    .trim()
-    .normalize("NFKD")
-    .toUpperCase()
-    .replace(/[\u0300-\u036f]/g, "");
-  return unmarked.replace(/[^ -~]/g, (letter) => BASE_LETTERS[letter] ?? letter);
-}
+/** Resolves to the page that follows `after` among the titles whose names have the words of `search`. */
+export type PageFetcher = (search: string, after: string, signal: AbortSignal) => Promise<TitlePage>;
 
 function formatTime(seconds: number): string {
   const [hours, minutes, remainder] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
@@ -25,50 +16,93 @@ function formatTime(seconds: number): string {
   return parts.map((part, index) => String(part).padStart(index === 0 ? 1 : 2, "0")).join(":");
 }
 
-/** Lists the titles that match the filter, each with the viewer's progress. Cards are added as the viewer scrolls. */
+/** Lists the titles that match the filter, each with the viewer's progress. Pages are fetched as the viewer scrolls. */
 export class CatalogView {
   private readonly filter = getElement("filter", HTMLInputElement);
   private readonly list = getElement("titles", HTMLElement);
   private readonly showMoreButton = getElement("show-more", HTMLButtonElement);
-  private titles: (Title & { foldedName: string })[] = [];
+  private titles: Title[] = [];
+  private search = "";
+  /** Null after the last page, and while a page is being fetched. */
+  private nextAfter: string | null = null;
+  private searchController = new AbortController();
+  private readonly buttonObserver = new IntersectionObserver((entries) => {
+    if (entries.some((entry) => entry.isIntersecting)) this.fetchNextPage();
+  });
   private cardsByName = new Map<string, HTMLElement>();
   private readonly progressUpdaters = new WeakMap<HTMLElement, () => void>();
-  private maxCardCount = CARDS_PER_PAGE;
 
   constructor(
     private readonly history: WatchHistory,
     private readonly onSelect: (title: string) => void,
+    private readonly fetchPage: PageFetcher,
+    private readonly onFailure: (error: unknown) => void,
   ) {
+    let searchTimer = 0;
     this.filter.addEventListener("input", () => {
-      this.maxCardCount = CARDS_PER_PAGE;
-      this.renderCards();
+      window.clearTimeout(searchTimer);
+      searchTimer = window.setTimeout(() => {
+        this.startSearch();
+      }, SEARCH_DELAY_MS);
     });
-    const showMoreCards = (): void => {
-      this.maxCardCount += CARDS_PER_PAGE;
-      this.renderCards();
-    };
-    this.showMoreButton.addEventListener("click", showMoreCards);
-    new IntersectionObserver((entries) => {
-      if (entries.some((entry) => entry.isIntersecting)) showMoreCards();
-    }).observe(this.showMoreButton);
+    this.showMoreButton.addEventListener("click", () => {
+      this.fetchNextPage();
+    });
     history.onChange = (title) => {
       const card = this.cardsByName.get(title);
       if (card) this.progressUpdaters.get(card)?.();
     };
   }
 
-  setTitles(titles: Title[]): void {
-    this.titles = titles.map((title) => ({ ...title, foldedName: foldText(title.name) }));
-    this.titles.sort((left, right) => NATURAL_ORDER.compare(left.name, right.name));
+  /** `page` is the first one without a search. The viewer may have typed one while it loaded. */
+  showFirstPage(page: TitlePage): void {
+    this.addPage(page);
+    if (this.filter.value !== "") this.startSearch();
+  }
+
+  private startSearch(): void {
+    this.searchController.abort();
+    this.searchController = new AbortController();
+    this.search = this.filter.value.trim();
+    this.titles = [];
+    this.nextAfter = "";
+    this.fetchNextPage();
+  }
+
+  private fetchNextPage(): void {
+    const after = this.nextAfter;
+    if (after === null) return;
+    this.nextAfter = null;
+    const { signal } = this.searchController;
+    this.fetchPage(this.search, after, signal).then(
+      (page) => {
+        if (!signal.aborted) this.addPage(page);
+      },
+      (error: unknown) => {
+        if (signal.aborted) return;
+        this.nextAfter = after;
+        this.onFailure(error);
+      },
+    );
+  }
+
+  private addPage(page: TitlePage): void {
+    this.titles.push(...page.titles);
+    this.nextAfter = page.has_more ? page.next_after : null;
     this.renderCards();
+    this.showMoreButton.hidden = !page.has_more;
+    // A new observation reports the button again if a short page has left it in view.
+    this.buttonObserver.disconnect();
+    this.buttonObserver.observe(this.showMoreButton);
+    const count = this.titles.length;
+    const emptyText = this.search === "" ? "The catalog is empty." : "No title matches the filter.";
+    const countText = `${String(count)} ${count === 1 ? "title" : "titles"}${page.has_more ? " so far" : ""}`;
+    getElement("catalog-status", HTMLElement).textContent = count === 0 && !page.has_more ? emptyText : countText;
   }
 
   private renderCards(): void {
-    const query = foldText(this.filter.value);
-    const matches = this.titles.filter((title) => title.foldedName.includes(query));
-    const shownTitles = matches.slice(0, this.maxCardCount);
     const cards = new Map(
-      shownTitles.map((title) => [title.name, this.cardsByName.get(title.name) ?? this.createCard(title)]),
+      this.titles.map((title) => [title.name, this.cardsByName.get(title.name) ?? this.createCard(title)]),
     );
     // A card that stays is not moved, so it keeps the focus.
     for (const [name, card] of this.cardsByName) if (!cards.has(name)) card.remove();
@@ -78,10 +112,6 @@ export class CatalogView {
       else this.list.insertBefore(card, nextCard);
     }
     this.cardsByName = cards;
-    this.showMoreButton.hidden = cards.size === matches.length;
-    const emptyText = query === "" ? "The catalog is empty." : "No title matches the filter.";
-    getElement("catalog-status", HTMLElement).textContent =
-      matches.length === 0 ? emptyText : `${String(cards.size)} of ${String(matches.length)} titles`;
   }
 
   private createCard(title: Title): HTMLElement {

@@ -15,10 +15,11 @@ function showFailure(error: unknown): void {
   else messageBox.showMessage(`The catalog cannot be loaded. ${describeFailure(error)}`);
 }
 
-async function fetchTitlePage(after: string): Promise<TitlePage> {
+async function fetchTitlePage(search: string, after: string, signal?: AbortSignal): Promise<TitlePage> {
   for (;;) {
+    signal?.throwIfAborted();
     try {
-      const page = await listTitles(after);
+      const page = await listTitles(search, after);
       messageBox.hideMessage();
       return page;
     } catch (error) {
@@ -30,21 +31,10 @@ async function fetchTitlePage(after: string): Promise<TitlePage> {
 }
 
 async function loadCatalog(): Promise<void> {
-  let page = await fetchTitlePage("");
+  const page = await fetchTitlePage("", "");
   const history = new WatchHistory(page.account);
   const player = new PlayerView(history);
-  const catalog = new CatalogView(history, (title) => player.selectTitle(title));
-  const { titles } = page;
-  catalog.setTitles(titles);
-  while (page.has_more) {
-    // Sorting only when the count has doubled keeps the total work linear.
-    const nextRenderCount = 2 * titles.length;
-    while (page.has_more && titles.length < nextRenderCount) {
-      page = await fetchTitlePage(titles[titles.length - 1].name);
-      titles.push(...page.titles);
-    }
-    catalog.setTitles(titles);
-  }
+  new CatalogView(history, (title) => player.selectTitle(title), fetchTitlePage, showFailure).showFirstPage(page);
 }
 
 cancelDisplacedClicks();

@@ -1,10 +1,13 @@
 #include "headend/catalog/title_search.h"
 
+#include <absl/strings/str_split.h>
 #include <unicode/coll.h>
 #include <unicode/normalizer2.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/hash.h"
 
@@ -29,14 +32,14 @@ std::string MakeSortKey(std::string_view name) {
   return std::string(key.begin(), key.end()).append(name);
 }
 
-// Returns `text` without case, accents and outer spaces.
+// Returns `text` without case and accents.
 std::string FoldText(std::string_view text) {
   // Unicode does not decompose these into a base letter and a mark.
   static const std::map<char16_t, const char16_t*> kBaseLetters{{u'æ', u"ae"}, {u'đ', u"d"}, {u'ı', u"i"},
                                                                 {u'ł', u"l"},  {u'ø', u"o"}, {u'œ', u"oe"}};
   UErrorCode status = U_ZERO_ERROR;
   icu::UnicodeString decomposed = icu::UnicodeString::fromUTF8(text);
-  decomposed = icu::Normalizer2::getNFKDInstance(status)->normalize(decomposed, status).foldCase().trim();
+  decomposed = icu::Normalizer2::getNFKDInstance(status)->normalize(decomposed, status).foldCase();
   icu::UnicodeString folded;
   for (int32_t index = 0; index < decomposed.length(); ++index) {
     const char16_t unit = decomposed[index];
@@ -70,13 +73,15 @@ void TitleSearch::AddName(const std::string& name) {
 void TitleSearch::RemoveName(const std::string& name) { entries_.erase(MakeSortKey(name)); }
 
 TitleSearch::Page TitleSearch::FindNames(std::string_view text, std::string_view after, size_t limit) const {
-  const std::string folded_text = FoldText(text);
-  const uint64_t signature = ComputeSignature(folded_text);
+  const std::set<std::string> words = absl::StrSplit(FoldText(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  uint64_t signature = 0;
+  for (const std::string& word : words) signature |= ComputeSignature(word);
   Page page;
   size_t examined_count = 0;
   for (auto item = entries_.upper_bound(after.empty() ? "" : MakeSortKey(after)); item != entries_.end(); ++item) {
     const Entry& entry = item->second;
-    const bool is_match = (entry.signature & signature) == signature && entry.folded_name.contains(folded_text);
+    const auto is_in_name = [&entry](const std::string& word) { return entry.folded_name.contains(word); };
+    const bool is_match = (entry.signature & signature) == signature && std::ranges::all_of(words, is_in_name);
     if (++examined_count > kMaxExaminedCount || (is_match && page.names.size() == limit)) {
       page.next_after = page.names.size() == limit ? page.names.back() : std::prev(item)->second.name;
       break;

@@ -9,7 +9,7 @@
 namespace stripecast {
 
 // A set of title names in natural order, as a person sorts them: by Unicode's collation, with numbers by their values.
-// It finds the names that contain a text, whatever their case and accents.
+// It finds the names that contain each word of a text, in any order and whatever their case and accents.
 class TitleSearch {
  public:
   // Bounds the work of one query to about a millisecond.
@@ -25,8 +25,8 @@ class TitleSearch {
   void AddName(const std::string& name);
   void RemoveName(const std::string& name);
 
-  // Returns up to `limit` > 0 names that follow `after`, which need not be in the set. Outer spaces of `text` do not
-  // count, and an empty one matches every name.
+  // Returns up to `limit` > 0 names that follow `after`, which need not be in the set. A `text` without words
+  // matches every name.
   [[nodiscard]] Page FindNames(std::string_view text, std::string_view after, size_t limit) const;
 
  private:

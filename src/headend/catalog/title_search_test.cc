@@ -25,19 +25,19 @@ TEST(TitleSearchTest, PagesAreInNaturalOrderAndSurviveARemoval) {
   EXPECT_THAT(second.next_after, IsEmpty());
 }
 
-TEST(TitleSearchTest, ATextMatchesWithoutCaseAccentsAndOuterSpaces) {
+TEST(TitleSearchTest, WordsMatchInAnyOrderWithoutCaseAndAccents) {
   const TitleSearch search = MakeSearch({"Amélie", "Łódź", "Die Straße", "Ærø", "ΟΔΥΣΣΕΥΣ", "七人の侍", "100% & more"});
   for (const auto& [text, name] : std::map<std::string, std::string>{{" AMELIE\u00a0", "Amélie"},
                                                                      {"me\u0301l", "Amélie"},
                                                                      {"lodz", "Łódź"},
-                                                                     {"e strasse", "Die Straße"},
+                                                                     {"strasse  DIE", "Die Straße"},
                                                                      {"aero", "Ærø"},
                                                                      {"Οδυσσεύς", "ΟΔΥΣΣΕΥΣ"},
                                                                      {"侍", "七人の侍"},
                                                                      {"% &", "100% & more"}}) {
     EXPECT_THAT(search.FindNames(text, "", 10).names, ElementsAre(name)) << text;
   }
-  EXPECT_THAT(search.FindNames("dune", "", 10).names, IsEmpty());
+  EXPECT_THAT(search.FindNames("die dune", "", 10).names, IsEmpty());
   EXPECT_THAT(search.FindNames("\xff", "\xfe", 10).names, IsEmpty());
 }
 
