@@ -34,7 +34,8 @@ auto GetViewerVersion(const proto::StreamRecord& record) {
 auto GetMonotonicFields(const proto::StreamRecord& record) {
   return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
                     record.link_revocation_unix_ms(), record.forwarded_epoch(), record.used_epoch(),
-                    record.has_used_start_epoch(), record.used_start_epoch(), record.limit_ballot());
+                    record.has_used_start_epoch(), record.used_start_epoch(), record.limit_ballot(),
+                    record.has_shard_entry(), record.shard_entry().final_epoch(), record.shard_map().version());
 }
 
 }  // namespace
@@ -59,7 +60,7 @@ void SetPositionVersion(PositionVersion version, proto::StreamRecord& record) {
   version.ToProto(*record.mutable_position_version());
 }
 
-uint32_t HashAccount(std::string_view account) { return static_cast<uint32_t>(ComputeChecksum(AsBytes(account))); }
+uint64_t HashAccount(std::string_view account) { return ComputeChecksum(AsBytes(account)); }
 
 WallTime GetUpdateTime(const proto::StreamRecord& record) {
   return WallTime(std::chrono::milliseconds(record.update_unix_ms()));
@@ -71,7 +72,7 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
 
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
   return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
-         !record.is_revoked();
+         !record.is_revoked() && !record.has_shard_entry();
 }
 
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
@@ -110,6 +111,11 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   if (source.has_used_start_epoch())
     target.set_used_start_epoch(std::max(target.used_start_epoch(), source.used_start_epoch()));
   target.set_limit_ballot(std::max(target.limit_ballot(), source.limit_ballot()));
+  if (source.has_shard_entry() &&
+      (!target.has_shard_entry() || source.shard_entry().final_epoch() > target.shard_entry().final_epoch())) {
+    *target.mutable_shard_entry() = source.shard_entry();
+  }
+  if (source.shard_map().version() > target.shard_map().version()) *target.mutable_shard_map() = source.shard_map();
   return is_newer || has_newer_viewer || position != previous_position || target.is_pointer() != was_pointer ||
          GetMonotonicFields(target) != previous_fields;
 }

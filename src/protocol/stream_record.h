@@ -19,6 +19,11 @@ constexpr Duration kClockSkewMargin = 30min;
 // A node accepts another head-end's claim to its group after this time without a request from the owner.
 constexpr Duration kClaimTimeout = 4s;
 
+// The low bits of a stream id; see stream_id.h.
+constexpr uint32_t kHomeGroupBitCount = 14;
+// Every group stores the ShardMap under this id.
+constexpr StreamId kShardMapId{1};
+
 using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
 
 // See proto::PositionVersion.
@@ -60,7 +65,13 @@ proto::StreamViewer::Audio GetAudioReservation(const auto& request) {
 
 inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId{record.ticket().stream_id()}; }
 inline bool IsLinkRevocation(const proto::StreamRecord& record) { return record.link_revocation_unix_ms() != 0; }
-uint32_t HashAccount(std::string_view account);
+// Returns whether `record` is an account shard's copy of a stream's record.
+inline bool IsShardCopy(const proto::StreamRecord& record) { return record.shard_entry().stream_id() != 0; }
+// Returns whether the shard's copy `entry` has the last state of a stream that has no reservation.
+inline bool IsFinalCopy(const proto::StreamRecord& entry) {
+  return entry.shard_entry().final_epoch() >= entry.ticket().resume_epoch();
+}
+uint64_t HashAccount(std::string_view account);
 WallTime GetUpdateTime(const proto::StreamRecord& record);
 void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 

@@ -1,255 +1,225 @@
 #include "headend/accounts/account_directory.h"
 
-#include "headend/streams/stream_id.h"
+#include "headend/accounts/shard_entry.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
 namespace {
 
-using Operation = proto::StreamOperation;
+using enum ShardConsistency;
 
 // A revocation is in effect without its list of stopped streams, so it does not wait longer for that.
 constexpr Duration kRevokedListTimeout = 5s;
-constexpr Duration kRevocationRetryDelay = 500ms;
+// A node may read two files for each id.
+constexpr int kMaxReadBatchSize = 64;
+// The release of a stream's reservation is on its nodes' disks by then, and its owner has normally copied it.
+constexpr Duration kMinRepairAge = 5s;
 
-proto::FindStreams MakeSearch(const proto::StreamRecord& revocation) {
-  proto::FindStreams request;
-  request.set_account(revocation.ticket().account());
-  request.set_link_id(revocation.ticket().link_id());
+proto::AccessShards MakeRevokedStreamSearch(const proto::StreamRecord& revocation) {
+  proto::AccessShards request;
+  if (!revocation.ticket().account().empty())
+    *request.mutable_query() = MakeAccountQuery(revocation.ticket().account());
+  request.mutable_query()->set_link_id(revocation.ticket().link_id());
   return request;
 }
 
-// Keeps the streams that `revocation` covers, and marks them as revoked.
-void KeepCoveredStreams(const proto::StreamRecord& revocation, RecordList& records) {
+StreamRecordMap SelectCoveredStreams(const proto::StreamRecord& revocation, const ShardRead& read) {
   RevocationSet set;
   set.AddRecord(revocation);
-  std::erase_if(records, [&set](const proto::StreamRecord& record) { return !set.CoversTicket(record.ticket()); });
-  for (proto::StreamRecord& record : records) record.set_is_revoked(true);
+  StreamRecordMap records = RestoreStreamRecords(read.records);
+  std::erase_if(records, [&set](const auto& entry) { return !set.CoversTicket(entry.second.ticket()); });
+  return records;
+}
+
+void MarkStale(proto::StreamRecord& record) {
+  record.set_may_be_stale(true);
+  // Its viewer may have connected since the copy, so it must not rank below an earlier stream of its title.
+  record.set_used_epoch(record.ticket().resume_epoch());
 }
 
 }  // namespace
 
-Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records, uint64_t limit_ballot) {
-  std::vector<Task<proto::StreamRecord>> lookups;
-  Operation operation;
-  operation.mutable_look_up()->set_limit_ballot(limit_ballot);
-  for (const proto::StreamRecord& record : records) {
-    operation.set_stream_id(record.ticket().stream_id());
-    lookups.push_back(router_.SendOperation(record.ticket().group(), operation));
-  }
-  SearchResult result;
-  for (size_t index = 0; index < records.size(); ++index) {
-    const Task<proto::StreamRecord>& lookup = lookups[index];
-    const auto current = co_await lookup;
-    if (!current && current.error().code == ErrorCode::kNotFound) continue;
-    if (!current) result.completeness = ForwardError(current);
-    if (!current || IsStreamActive(*current)) result.streams.push_back(current.value_or(records[index]));
-  }
-  SortByLatestStart(result.streams);
-  co_return result;
-}
-
-// After a loss of etcd, the cluster's view may lack groups.
-Task<> AccountDirectory::ConfirmGroups() {
-  if (context_.cluster.IsLoaded() && context_.catalog.CheckComplete()) co_return {};
-  co_return co_await router_.ConfirmCatalog();
-}
-
-Task<RecordList> AccountDirectory::FindStreams(proto::FindStreams request) {
-  const Result<> confirmed = co_await ConfirmGroups();
-  if (!confirmed) co_return ForwardError(confirmed);
-  auto found = co_await SearchGroups(context_, request);
-  if (!found->completeness) co_return ForwardError(found->completeness);
-  if (!request.includes_archive()) found = co_await ConfirmActiveStreams(std::move(found->streams));
-  if (!found->completeness) {
-    // An owner has not answered. The copy in memory may be a pointer, or precede a state that has been archived.
-    proto::FindStreams lookup;
-    lookup.set_includes_archive(true);
-    for (const proto::StreamRecord& record : found->streams) lookup.add_stream_ids(record.ticket().stream_id());
-    found = co_await SearchGroups(context_, lookup);
-    if (!found->completeness) co_return ForwardError(found->completeness);
-  }
-  std::set<StreamId> revocation_ids;
-  for (const proto::StreamRecord& record : found->streams) {
-    for (const StreamId id : ListRevocationIds(record.ticket())) revocation_ids.insert(id);
-  }
-  const std::vector<StreamId> id_list(revocation_ids.begin(), revocation_ids.end());
-  const auto revocations = co_await ReadRevocationSet(id_list);
-  if (!revocations) co_return ForwardError(revocations);
-  for (proto::StreamRecord& record : found->streams) revocations->ApplyToRecord(record);
-  RemoveDuplicateAdmissions(found->streams);
-  if (!request.includes_archive()) std::erase_if(found->streams, std::not_fn(IsStreamActive));
-  // etcd may have been lost meanwhile.
-  const Result<> reconfirmed = co_await ConfirmGroups();
-  if (!reconfirmed) co_return ForwardError(reconfirmed);
-  co_return std::move(found->streams);
-}
-
-Task<RevocationSet> AccountDirectory::ReadRevocationSet(std::vector<StreamId> ids) {
-  RevocationSet set;
-  if (ids.empty()) co_return set;
-  const auto records = co_await ReadRevocations(context_, std::move(ids));
-  if (!records) co_return ForwardError(records);
-  set.AddRecords(*records);
-  co_return set;
-}
-
-Task<> AccountDirectory::RevokeStream(proto::StreamRecord record, uint64_t limit_ballot) {
-  Operation operation;
-  operation.set_stream_id(record.ticket().stream_id());
-  operation.mutable_revoke()->set_limit_ballot(limit_ballot);
-  const auto revoked = co_await router_.SendOperation(record.ticket().group(), operation);
-  co_return revoked ? Result<>() : ForwardError(revoked);
-}
-
-Task<> AccountDirectory::RevokeStreams(RecordList records, uint64_t limit_ballot) {
-  std::vector<Task<>> revocations;
-  for (proto::StreamRecord& record : records) revocations.push_back(RevokeStream(std::move(record), limit_ballot));
-  Result<> result;
-  for (const Task<>& revocation : revocations) {
-    const Result<> revoked = co_await revocation;
-    if (!revoked && revoked.error().code != ErrorCode::kNotFound) result = revoked;
-  }
-  co_return result;
-}
-
-// Every group is asked, since a revocation that failed may have reached only some.
-Task<int64_t> AccountDirectory::ChooseRevocationTime(std::string account) {
-  proto::FindStreams request;
-  request.add_stream_ids(std::to_underlying(GetRevocationId(/*link_id=*/0, account)));
-  request.add_stream_ids(std::to_underlying(GetAllLinksRevocationId()));
-  std::vector<Task<QuorumRead>> searches;
-  for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    searches.push_back(SearchGroup(context_, group.config, request));
-  }
-  RevocationSet set;
-  Result<> result = MakeError(ErrorCode::kUnavailable, "this head-end has not read any group from etcd yet");
-  for (const Task<QuorumRead>& search : searches) {
-    const auto read = co_await search;
-    if (read) set.AddRecords(read->records);
-    if (!result) result = read ? Result<>() : ForwardError(read);
-  }
-  if (!result) co_return ForwardError(result);
-  co_return GetNextRevocationTime(set.GetRevocationTime(account), context_.loop.GetWallTime());
-}
-
-Task<RecordList> AccountDirectory::RevokeAccess(proto::FindStreams request, int64_t revocation_unix_ms) {
-  Result<> result = co_await ConfirmGroups();
-  proto::StreamRecord revocation;
-  revocation.set_is_revoked(true);
-  revocation.set_link_revocation_unix_ms(revocation_unix_ms);
-  proto::Ticket& ticket = *revocation.mutable_ticket();
-  ticket.set_account(request.account());
-  ticket.set_link_id(request.link_id());
-  ticket.set_stream_id(std::to_underlying(GetRevocationId(request.link_id(), request.account())));
-  std::map<GroupIndex, Task<RecordList>> revocations;
-  for (const auto& [index, group] : context_.cluster.GetGroups())
-    revocations.emplace(index, RevokeInGroup(index, revocation));
-
-  StreamRecordMap ended_streams;
-  for (const auto& [index, task] : revocations) {
-    const auto records = co_await task;
-    if (records) {
-      for (const proto::StreamRecord& record : *records) MergeStreamRecord(record, ended_streams[GetStreamId(record)]);
-      continue;
+Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records) {
+  for (std::span remaining(records); !remaining.empty();) {
+    const auto batch = remaining.first(std::min<size_t>(kMaxReadBatchSize, remaining.size()));
+    proto::FindStreams request;
+    for (const proto::StreamRecord* record : batch) request.add_stream_ids(record->ticket().stream_id());
+    Result<QuorumRead> read = QuorumRead();
+    if (IsGroupAvailable(context_.cluster, group))
+      read = co_await SearchGroup(context_, context_.cluster.FindGroup(group)->config, request);
+    if (!read || !read->is_current) {
+      for (proto::StreamRecord* record : remaining) MarkStale(*record);
+      break;
     }
-    result = ForwardError(records);
-    // Otherwise that group would issue links and streams which the others count as revoked.
-    const auto [unstored, is_new] = unstored_revocations_.try_emplace(index);
-    MergeStreamRecord(revocation, unstored->second[GetStreamId(revocation)]);
-    if (is_new) retries_.AddTask(RetryRevocations(index));
+    remaining = remaining.subspan(batch.size());
+    for (proto::StreamRecord* record : batch) {
+      MergeStreamRecord(read->records[GetStreamId(*record)], *record);
+      if (record->is_pointer() || IsPositionLost(context_.cluster, *record)) {
+        MarkStale(*record);
+      } else if (!IsStreamActive(*record) && context_.loop.GetWallTime() - GetUpdateTime(*record) > kMinRepairAge) {
+        registry_.QueueCopy(*record);
+      }
+    }
   }
-  for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    if (revocations.contains(index)) continue;
-    result = MakeError(ErrorCode::kUnavailable, "group {} was added during the revocation; retry", index);
+  co_return {};
+}
+
+Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
+  std::map<GroupIndex, std::vector<proto::StreamRecord*>> records_by_group;
+  for (auto& [id, record] : records) {
+    if (!record.is_pointer()) continue;
+    const GroupIndex group = record.ticket().group();
+    const GroupView* view = context_.cluster.IsGroupRemoved(group) ? ResolveGroup(context_.cluster, group) : nullptr;
+    records_by_group[view == nullptr ? group : view->config.group()].push_back(&record);
+  }
+  TaskGroup reads;
+  for (auto& [group, copies] : records_by_group) reads.AddTask(CompleteCopiesInGroup(group, std::move(copies)));
+  co_await reads.WaitForResult();
+  RecordList streams;
+  for (auto& [id, record] : records) {
+    ReleaseIfGroupIsRemoved(context_.cluster, record);
+    streams.push_back(std::move(record));
+  }
+  co_return streams;
+}
+
+Task<RecordList> AccountDirectory::ListStreams(std::string account, bool includes_archive) {
+  proto::AccessShards request;
+  *request.mutable_query() = MakeAccountQuery(account);
+  request.mutable_query()->set_includes_archive(includes_archive);
+  const auto read = co_await shards_.AccessShard(GetAccountShard(account), std::move(request), kCurrent);
+  if (const Result<> checked = read->CheckConsistency(kCurrent); !checked) co_return ForwardError(checked);
+  auto streams = co_await CompleteCopies(RestoreStreamRecords(read->records));
+  RemoveDuplicateAdmissions(*streams);
+  co_return streams;
+}
+
+Task<RecordList> AccountDirectory::ListAllStreams(std::string account) {
+  return ListStreams(std::move(account), /*includes_archive=*/true);
+}
+
+Task<RecordList> AccountDirectory::ListActiveStreams(std::string account) {
+  auto streams = co_await ListStreams(std::move(account), /*includes_archive=*/false);
+  if (streams) std::erase_if(*streams, std::not_fn(IsStreamActive));
+  if (streams) streams = co_await ApplyRevocations(std::move(*streams));
+  if (streams) std::erase_if(*streams, std::not_fn(IsStreamActive));
+  co_return streams;
+}
+
+Task<RecordList> AccountDirectory::ApplyRevocations(RecordList records) {
+  std::vector<proto::Ticket> tickets;
+  for (const proto::StreamRecord& record : records) tickets.push_back(record.ticket());
+  const auto read = co_await registry_.ReadRevocations(tickets);
+  if (const Result<> checked = read->CheckConsistency(kRevocations); !checked) co_return ForwardError(checked);
+  RevocationSet revocations;
+  revocations.AddRecords(read->records);
+  for (proto::StreamRecord& record : records) revocations.ApplyToRecord(record);
+  co_return records;
+}
+
+Task<int64_t> AccountDirectory::ChooseRevocationTime(std::string account) {
+  proto::AccessShards request;
+  request.add_resident_ids(std::to_underlying(GetRevocationId(/*link_id=*/0, account)));
+  request.add_resident_ids(std::to_underlying(GetAllLinksRevocationId()));
+  // That also finds a revocation that failed, and has reached only one of two groups.
+  const auto read = co_await shards_.AccessShard(GetAccountShard(account), std::move(request), kAllWrites);
+  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+  RevocationSet revocations;
+  revocations.AddRecords(read->records);
+  co_return GetNextRevocationTime(revocations.GetRevocationTime(account), context_.loop.GetWallTime());
+}
+
+Task<RecordList> AccountDirectory::RevokeAccess(proto::StreamRecord revocation) {
+  // 1. Store it. A grant that this request does not find has yet to be registered, and then finds the revocation.
+  SetUpdateTime(context_.loop.GetWallTime(), revocation);
+  proto::AccessShards request = MakeRevokedStreamSearch(revocation);
+  *request.add_records() = revocation;
+  request.set_durability(proto::AccessShards::SYNCED);
+  const auto read = co_await shards_.AccessShard(revocation.shard_entry().shard(), std::move(request), kAllWrites);
+  Result<> result = read->CheckConsistency(kAllWrites);
+
+  // 2. End the streams in their groups. One that has just stopped may still have a gateway's lease.
+  const StreamRecordMap copies = SelectCoveredStreams(revocation, *read);
+  std::map<StreamId, Task<proto::StreamRecord>> reconciliations;
+  for (const auto& [id, copy] : copies) reconciliations.emplace(id, registry_.ReconcileStream(copy, revocation));
+  StreamRecordMap streams;
+  for (const auto& [id, reconciliation] : reconciliations) {
+    const auto record = co_await reconciliation;
+    if (record && record->is_revoked()) streams[id] = *record;
+    const proto::StreamRecord& copy = copies.at(id);
+    if (record || record.error().code == ErrorCode::kNotFound || !copy.is_pointer()) continue;
+    result = ForwardError(record);
+    registry_.QueueReconciliation(copy, revocation);
   }
   if (!result) co_return ForwardError(result);
 
+  // 3. List the stopped ones too.
   std::unique_ptr<Timer> timer;
   const auto expiry = CallAsync([&](Callback<> on_expiry) { timer = context_.loop.CreateTimer(std::move(on_expiry)); });
   timer->StartAfter(kRevokedListTimeout);
-  const Task<> search = AddRevokedStreams(revocation, ended_streams, *timer);
+  const Task<> search = AddRevokedStreams(revocation, streams, *timer);
   co_await expiry;
-  RecordList streams;
-  for (auto& [id, record] : ended_streams) streams.push_back(std::move(record));
-  RemoveDuplicateAdmissions(streams);
-  co_return streams;
-}
-
-Task<RecordList> AccountDirectory::RevokeInGroup(GroupIndex group, proto::StreamRecord revocation) {
-  // From here on, the owner refuses the covered streams, including those whose admission is in progress.
-  Operation operation;
-  *operation.mutable_store_revocation() = revocation;
-  const auto stored = co_await router_.SendOperation(group, operation);
-  if (!stored) co_return ForwardError(stored);
-  const GroupView* view = context_.cluster.FindGroup(group);
-  if (view == nullptr)
-    co_return MakeError(ErrorCode::kUnavailable, "group {} is being removed or restored; retry", group);
-  const ErasureScheme scheme = GetErasureScheme(view->config);
-  auto read = co_await SearchGroup(context_, view->config, MakeSearch(revocation));
-  if (!read) co_return ForwardError(read);
-  read->is_current = HasStoredRevocations(scheme, *read);
-  RecordList streams;
-  for (auto& [id, record] : read->records) {
-    if (HasReservation(record, group)) streams.push_back(std::move(record));
-  }
-  KeepCoveredStreams(revocation, streams);
-  std::vector<Task<proto::StreamRecord>> writes;
-  for (const proto::StreamRecord& record : streams)
-    writes.push_back(router_.SendOperation(group, MakeSynchronization(record)));
-  const auto written = co_await CollectResults(std::move(writes));
-  if (!written) co_return ForwardError(written);
-  if (const auto checked = CheckGroupRead(context_.cluster, group, *read); !checked) co_return ForwardError(checked);
-  co_return streams;
+  RecordList records;
+  for (auto& [id, record] : streams) records.push_back(std::move(record));
+  RemoveDuplicateAdmissions(records);
+  co_return records;
 }
 
 Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer) {
-  proto::FindStreams request = MakeSearch(revocation);
-  request.set_includes_archive(true);
-  auto found = co_await SearchGroups(context_, request);
-  KeepCoveredStreams(revocation, found->streams);
-  for (const proto::StreamRecord& record : found->streams) MergeStreamRecord(record, streams[GetStreamId(record)]);
+  proto::AccessShards request = MakeRevokedStreamSearch(revocation);
+  request.mutable_query()->set_includes_archive(true);
+  const auto read = co_await shards_.AccessShard(revocation.shard_entry().shard(), std::move(request), kAllWrites);
+  for (auto& [id, record] : SelectCoveredStreams(revocation, *read)) {
+    record.set_is_revoked(true);
+    if (!record.is_pointer()) streams.try_emplace(id, std::move(record));
+  }
   timer.StartAfter({});
   co_return {};
 }
 
-Task<> AccountDirectory::RetryRevocations(GroupIndex group) {
-  StreamRecordMap& revocations = unstored_revocations_.at(group);
-  for (bool has_failed = true; !revocations.empty();) {
-    if (has_failed) co_await SleepFor(context_.loop, kRevocationRetryDelay);
-    if (context_.cluster.IsGroupRemoved(group)) break;
-    const proto::StreamRecord revocation = revocations.extract(revocations.begin()).mapped();
-    const auto revoked = co_await RevokeInGroup(group, revocation);
-    has_failed = !revoked;
-    if (has_failed) MergeStreamRecord(revocation, revocations[GetStreamId(revocation)]);
-  }
-  unstored_revocations_.erase(group);
-  co_return {};
-}
-
 Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
-  proto::Ticket ticket;
-  ticket.set_account(link.account());
-  ticket.set_link_id(link.link_id());
-  ticket.set_issue_unix_ms(link.signed_unix_ms());
-  const auto revocations = co_await ReadRevocationSet(ListRevocationIds(ticket));
-  if (!revocations) co_return ForwardError(revocations);
-  if (revocations->CoversLink(ticket)) co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
-  co_return {};
+  std::vector<proto::Ticket> tickets(1);
+  tickets[0].set_account(link.account());
+  tickets[0].set_link_id(link.link_id());
+  tickets[0].set_issue_unix_ms(link.signed_unix_ms());
+  const auto read = co_await registry_.ReadRevocations(tickets);
+  RevocationSet revocations;
+  revocations.AddRecords(read->records);
+  if (revocations.CoversLink(tickets[0])) co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
+  co_return read->CheckConsistency(kRevocations);
 }
 
-Task<int64_t> AccountDirectory::ChooseSigningTime(std::string account) {
-  proto::Ticket ticket;
-  ticket.set_account(account);
-  std::vector<StreamId> ids = ListRevocationIds(ticket);
-  // Only an abandonment causes that revocation, so other clusters sign a link without an account from memory.
-  if (ids.empty() &&
-      std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), &proto::GroupEntry::is_abandoned)) {
-    ids.push_back(GetAllLinksRevocationId());
-  }
-  const auto revocations = co_await ReadRevocationSet(std::move(ids));
-  if (!revocations) co_return ForwardError(revocations);
-  co_return GetIssueTime(revocations->GetRevocationTime(account), context_.loop.GetWallTime());
+Task<int64_t> AccountDirectory::ChooseSigningTime(proto::LinkClaims link) {
+  std::vector<proto::Ticket> tickets(1);
+  tickets[0].set_account(link.account());
+  // Only an abandonment revokes all links, so other clusters sign a link without an account from memory.
+  if (std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), &proto::GroupEntry::is_abandoned))
+    tickets[0].set_link_id(link.link_id());
+  const auto read = co_await registry_.ReadRevocations(tickets);
+  if (const Result<> checked = read->CheckConsistency(kRevocations); !checked) co_return ForwardError(checked);
+  RevocationSet revocations;
+  revocations.AddRecords(read->records);
+  co_return GetIssueTime(revocations.GetRevocationTime(link.account()), context_.loop.GetWallTime());
+}
+
+Task<> AccountDirectory::CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id) {
+  if (link_id == 0 || max_count == 0) co_return {};
+  proto::AccessShards request;
+  request.mutable_query()->set_link_id(link_id);
+  if (!account.empty()) request.mutable_query()->set_bucket(MakeAccountQuery(account).bucket());
+  const auto read = co_await shards_.AccessShard(GetLinkShard(link_id), std::move(request), kAvailable);
+  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return checked;
+  const auto is_counted = [&](const proto::StreamRecord& record) {
+    return IsStreamActive(record) && !record.may_be_stale() && record.ticket().link_id() == link_id &&
+           GetStreamId(record) != stream_id;
+  };
+  StreamRecordMap copies = RestoreStreamRecords(read->records);
+  std::erase_if(copies, [&is_counted](const auto& entry) { return !is_counted(entry.second); });
+  if (copies.size() < max_count) co_return {};
+  const auto streams = co_await CompleteCopies(std::move(copies));
+  if (std::ranges::count_if(*streams, is_counted) < max_count) co_return {};
+  co_return MakeError(ErrorCode::kResourceExhausted, "the URL has {} playbacks, which is its limit; stop one and retry",
+                      max_count);
 }
 
 }  // namespace stripecast

@@ -2,50 +2,50 @@
 
 #include "auth/url_claims.pb.h"
 #include "headend/accounts/account_streams.h"
-#include "headend/accounts/stream_search.h"
-#include "headend/streams/stream_router.h"
+#include "headend/accounts/stream_registry.h"
 
 namespace stripecast {
 
-// Finds and revokes the streams of an account or a signed URL. The nodes' stream records are the only source, so any
-// head-end answers and a loss of etcd changes nothing. See docs/accounts.md. Not thread-safe.
+// Lists and revokes the streams of an account or a signed URL. Their shard names the streams, and only those whose copy
+// is not final are read from their groups. Any head-end answers, and a loss of etcd changes nothing.
+// See docs/accounts.md. Not thread-safe.
 class AccountDirectory {
  public:
-  // `router` must outlive this object.
-  AccountDirectory(StreamContext context, StreamRouter& router) : context_(context), router_(router) {}
+  // The referents must outlive this object.
+  AccountDirectory(StreamContext context, ShardClient& shards, StreamRegistry& registry)
+      : context_(context), shards_(shards), registry_(registry) {}
 
-  // Returns the matching streams, from the latest start to the earliest; only active ones unless
-  // request.includes_archive is set. Fails unless a read quorum of every group answers.
-  Task<RecordList> FindStreams(proto::FindStreams request);
+  // Both return the account's streams from the latest start to the earliest. One whose group is unavailable or lost has
+  // may_be_stale. The second does not apply revocations, since its caller needs only a few of the streams.
+  Task<RecordList> ListActiveStreams(std::string account);
+  Task<RecordList> ListAllStreams(std::string account);
+  // Sets is_revoked in each of `records` that a revocation covers.
+  Task<RecordList> ApplyRevocations(RecordList records);
+
   // Returns the time for a revocation of `account` that covers everything issued so far, and nothing issued after it.
   Task<int64_t> ChooseRevocationTime(std::string account);
-  // Revokes request.link_id, or what was issued for request.account up to `revocation_unix_ms`, and returns those
-  // streams. After a failure, it has done so in the available groups, and keeps trying the others.
-  Task<RecordList> RevokeAccess(proto::FindStreams request, int64_t revocation_unix_ms);
+  // Stores `revocation`, a result of MakeRevocation, ends the streams that it covers, and returns them. After a
+  // failure, it has done so in the available groups, and the others follow when they return.
+  Task<RecordList> RevokeAccess(proto::StreamRecord revocation);
   // Fails with kPermissionDenied if `link` was revoked.
   Task<> CheckLink(proto::LinkClaims link);
-  // Returns LinkClaims.signed_unix_ms for a new link of `account`, which may be empty.
-  Task<int64_t> ChooseSigningTime(std::string account);
-
-  // Has the owners read each of `records` again, also from the nodes' archives, and returns the active ones. One that
-  // cannot be read is returned as it is, and makes the result incomplete. See StreamRecord.limit_ballot.
-  Task<SearchResult> ConfirmActiveStreams(RecordList records, uint64_t limit_ballot = 0);
-  Task<> RevokeStreams(RecordList records, uint64_t limit_ballot);
+  // Returns LinkClaims.signed_unix_ms for a new `link`.
+  Task<int64_t> ChooseSigningTime(proto::LinkClaims link);
+  // Fails with kResourceExhausted if `link_id` has `max_count` active streams besides `stream_id`. `account` is the
+  // link's, or empty if that is unknown. A `max_count` of 0 is no limit.
+  Task<> CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id);
 
  private:
-  Task<> ConfirmGroups();
-  Task<RevocationSet> ReadRevocationSet(std::vector<StreamId> ids);
-  Task<> RevokeStream(proto::StreamRecord record, uint64_t limit_ballot);
-  // Stores `revocation` in `group` and ends the reservations there that it covers. Returns those streams.
-  Task<RecordList> RevokeInGroup(GroupIndex group, proto::StreamRecord revocation);
+  Task<RecordList> ListStreams(std::string account, bool includes_archive);
+  // Merges the records of their groups into those of `records` that are not final, or else sets may_be_stale.
+  Task<RecordList> CompleteCopies(StreamRecordMap records);
+  Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);
-  Task<> RetryRevocations(GroupIndex group);
 
   StreamContext context_;
-  StreamRouter& router_;
-  std::map<GroupIndex, StreamRecordMap> unstored_revocations_;  // Each group here has a task in `retries_`.
-  TaskGroup retries_;
+  ShardClient& shards_;
+  StreamRegistry& registry_;
 };
 
 }  // namespace stripecast

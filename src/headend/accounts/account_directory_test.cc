@@ -1,65 +1,10 @@
-#include "auth/signed_url.h"
 #include "headend/accounts/account_streams.h"
+#include "headend/accounts/account_test_fixture.h"
 #include "headend/accounts/revocation_set.h"
-#include "headend/streams/stream_test_fixture.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
 namespace {
-
-class AccountTest : public StreamServiceTest {
- protected:
-  proto::LinkClaims SignLink(uint32_t max_streams = 0) {
-    const std::string path =
-        SendRequest({"POST", "/v1/urls", {{"all_titles", true}, {"account", "customer"}, {"max_streams", max_streams}}})
-            .value()
-            .at("page_path");
-    return VerifyLinkToken(keys, path.substr(path.find('#') + 1), client_process.loop().GetWallTime()).value();
-  }
-  ErrorCode CheckLink(const proto::LinkClaims& link) {
-    const Result<> checked = world.Await([&](auto done) { api.CheckLink(link, done); });
-    return checked ? ErrorCode{} : checked.error().code;
-  }
-  Result<Admission> AdmitWithLink(const proto::LinkClaims& link) {
-    const AdmissionRequest request{.title = "film",
-                                   .account = link.account(),
-                                   .link_id = link.link_id(),
-                                   .max_streams = link.max_streams(),
-                                   .link_signed_unix_ms = link.signed_unix_ms()};
-    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
-  }
-  Result<Admission> ResumeWithLink(const Admission& admission, const proto::LinkClaims& link) {
-    return world.Await<Admission>(
-        [&](auto done) { api.ResumeStreamWithLink(admission.stream_id, 1, {}, link, [] { return false; }, done); });
-  }
-  // Returns a stream that has a viewer.
-  Admission StartViewer(uint32_t max_streams) {
-    const Admission admission = AdmitWithLink(SignLink(max_streams)).value();
-    ReportPosition(admission, {});
-    AttachViewer(admission).value();
-    return admission;
-  }
-  void ReportDownload(const Admission& admission, proto::DownloadState state) {
-    ReportPosition(admission, {.generation = 1, .media_time = std::nullopt, .download_state = state});
-  }
-  Result<Admission> TakeOverStream(const Admission& admission) {
-    return world.Await<Admission>(
-        [&](auto done) { api.TakeOverStream(admission.stream_id, ReadTicket(admission).resume_epoch(), {}, done); });
-  }
-  Result<Json> RevokeAccount(const std::string& query = "") {
-    return SendRequest({"DELETE", "/v1/accounts/customer/streams" + query});
-  }
-  Result<Json> RevokeLink(const proto::LinkClaims& link) {
-    return SendRequest({"DELETE", "/v1/urls/" + FormatId(LinkId{link.link_id()})});
-  }
-  std::string GetState(const Admission& admission) { return LookUpStream(admission).value().state(); }
-  std::string FindListedPosition() {
-    return SendRequest({.target = "/v1/accounts/customer/positions"}).value().at("streams").at(0).at("stream_id");
-  }
-  void SetGroupPaused(GroupIndex group, bool is_paused) {
-    for (auto& node : nodes[group]) node->process.SetPaused(is_paused);
-  }
-};
 
 class AccountInGroupsOfThreeTest : public AccountTest {
  protected:
@@ -114,29 +59,6 @@ TEST_F(AccountInGroupsOfFourTest, LinksWorkAfterAPowerLossWithOneNodeDead) {
   ASSERT_TRUE(RevokeAccount());
   EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
   EXPECT_TRUE(AdmitWithLink(SignLink()));
-}
-
-TEST_F(AccountTest, ANewGroupAnswersOnlyAfterItHasCopiedTheEarlierRevocations) {
-  const proto::LinkClaims link = SignLink();
-  ASSERT_TRUE(RevokeLink(link));
-  SetGroupPaused(0, true);
-  for (auto& node : nodes[1]) {
-    node->process.CutPower();
-    node->process.host().file_system = {};
-  }
-  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[1][slot].emplace(world, keys, configs[1], slot);
-  SetOwner(1, 1);
-  EXPECT_EQ(CheckLink(link), ErrorCode::kUnavailable);
-  SetGroupPaused(0, false);
-  world.RunFor(5s);
-  SetGroupPaused(0, true);
-  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
-}
-
-TEST_F(AccountTest, AHeadendThatLacksAGroupNeitherListsNorAcknowledges) {
-  for (auto& node : nodes[0]) node->stamp.add_groups()->set_group(2);
-  EXPECT_EQ(RevokeAccount().error().code, ErrorCode::kUnavailable);
-  EXPECT_EQ(SendRequest({.target = "/v1/accounts/customer/streams"}).error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(AccountTest, NoAdmissionEscapesAConcurrentRevocation) {
@@ -389,8 +311,8 @@ TEST_F(AccountTest, ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished) 
 TEST_F(AccountTest, OverlappingChecksRevokeOneStreamIfADownloadFinishesBetweenThem) {
   const auto other_client =
       HeadendClient::Create(client_process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
-  // A check confirms and revokes after its search, which takes 20 ms for each of the two groups.
-  for (Duration pause_delay = 38ms; pause_delay < 50ms; pause_delay += 250us) {
+  // The check is repeated 200 ms after the admission, and then finds the newest stream in use.
+  for (Duration pause_delay = 198ms; pause_delay < 222ms; pause_delay += 250us) {
     SetServingGroup(0);
     const Admission oldest = StartViewer(2);
     const Admission finishing = StartViewer(2);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "auth/signed_url.h"
+#include "headend/accounts/shard_entry.h"
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/cluster/command_order.h"
@@ -16,13 +17,11 @@
 namespace stripecast {
 namespace {
 
-Result<proto::FindStreams> ParseAccount(const ApiCall& call) {
-  proto::FindStreams request;
-  request.set_account(call.GetParameter("account"));
-  if (request.account().empty() || !google::protobuf::internal::IsStructurallyValidUTF8(request.account())) {
+Result<std::string> ParseAccount(const ApiCall& call) {
+  std::string account = call.GetParameter("account");
+  if (account.empty() || !google::protobuf::internal::IsStructurallyValidUTF8(account))
     return MakeError(ErrorCode::kInvalidArgument, "the account is empty or not valid UTF-8");
-  }
-  return request;
+  return account;
 }
 
 Result<Json> MakeResponse(Json body) { return Result<Json>(std::in_place, std::move(body)); }
@@ -64,18 +63,16 @@ Result<Json> AccountRoutes::DescribeStreams(const Result<RecordList>& records) c
 }
 
 Task<Json> AccountRoutes::ListStreams(ApiCall call) {
-  const auto request = ParseAccount(call);
-  if (!request) co_return ForwardError(request);
-  const auto records = co_await directory_.FindStreams(*request);
+  const auto account = ParseAccount(call);
+  if (!account) co_return ForwardError(account);
+  const auto records = co_await directory_.ListActiveStreams(*account);
   co_return DescribeStreams(records);
 }
 
 Task<Json> AccountRoutes::ListPositions(ApiCall call) {
-  auto request = ParseAccount(call);
-  if (!request) co_return ForwardError(request);
-  request->set_includes_archive(true);
-  request->set_includes_hidden_records(true);
-  auto records = co_await directory_.FindStreams(*request);
+  const auto account = ParseAccount(call);
+  if (!account) co_return ForwardError(account);
+  auto records = co_await directory_.ListAllStreams(*account);
   if (!records) co_return ForwardError(records);
   const auto find_title = [this](const auto& record) {
     return context_.catalog.FindById(TitleId{record.ticket().title_id()});
@@ -99,13 +96,14 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     record.set_position_us(LimitToCurrentVersion(*title, record).count());
     latest_records.push_back(std::move(record));
   }
-  co_return DescribeStreams(latest_records);
+  records = co_await directory_.ApplyRevocations(std::move(latest_records));
+  co_return DescribeStreams(records);
 }
 
 Task<Json> AccountRoutes::GetRevocationTime(ApiCall call) {
-  const auto request = ParseAccount(call);
-  if (!request) co_return ForwardError(request);
-  const auto time_unix_ms = co_await directory_.ChooseRevocationTime(request->account());
+  const auto account = ParseAccount(call);
+  if (!account) co_return ForwardError(account);
+  const auto time_unix_ms = co_await directory_.ChooseRevocationTime(*account);
   if (!time_unix_ms) co_return ForwardError(time_unix_ms);
   Json response;
   response["revocation_unix_ms"] = *time_unix_ms;
@@ -113,11 +111,11 @@ Task<Json> AccountRoutes::GetRevocationTime(ApiCall call) {
 }
 
 Task<Json> AccountRoutes::RevokeAccount(ApiCall call) {
-  const auto request = ParseAccount(call);
-  if (!request) co_return ForwardError(request);
+  const auto account = ParseAccount(call);
+  if (!account) co_return ForwardError(account);
   int64_t time_unix_ms = 0;
   if (const std::string text = call.GetParameter("revocation_unix_ms"); text.empty()) {
-    const auto chosen = co_await directory_.ChooseRevocationTime(request->account());
+    const auto chosen = co_await directory_.ChooseRevocationTime(*account);
     if (!chosen) co_return ForwardError(chosen);
     // The client may have repeated the request elsewhere, and have issued new URLs since.
     if (const auto awaited = CheckClientWaits(call); !awaited) co_return ForwardError(awaited);
@@ -130,16 +128,15 @@ Task<Json> AccountRoutes::RevokeAccount(ApiCall call) {
                         "recent result of GET .../revocation-time, which is in milliseconds",
                         text, now_unix_ms);
   }
-  const auto records = co_await directory_.RevokeAccess(*request, time_unix_ms);
+  const auto records = co_await directory_.RevokeAccess(MakeRevocation(/*link_id=*/0, *account, time_unix_ms));
   co_return DescribeStreams(records);
 }
 
 Task<Json> AccountRoutes::RevokeLink(ApiCall call) {
   const auto id = ParseId<LinkId>(call.GetParameter("link_id"));
   if (!id) co_return ForwardError(id);
-  proto::FindStreams request;
-  request.set_link_id(std::to_underlying(*id));
-  const auto records = co_await directory_.RevokeAccess(request, context_.loop.GetWallTime().time_since_epoch() / 1ms);
+  const int64_t now_unix_ms = context_.loop.GetWallTime().time_since_epoch() / 1ms;
+  const auto records = co_await directory_.RevokeAccess(MakeRevocation(std::to_underlying(*id), "", now_unix_ms));
   co_return DescribeStreams(records);
 }
 
@@ -151,7 +148,7 @@ Task<Json> AccountRoutes::SignLink(ApiCall call) {
     const auto title = context_.catalog.LookUpTitle(link->title());
     if (!title) co_return confirmed ? ForwardError(title) : ForwardError(confirmed);
   }
-  const auto time_unix_ms = co_await directory_.ChooseSigningTime(link->account());
+  const auto time_unix_ms = co_await directory_.ChooseSigningTime(*link);
   if (!time_unix_ms) co_return ForwardError(time_unix_ms);
   link->set_signed_unix_ms(*time_unix_ms);
   co_return MakeResponse(SignLinkPaths(keys_, *link));

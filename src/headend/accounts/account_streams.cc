@@ -52,6 +52,13 @@ void RemoveDuplicateAdmissions(RecordList& records) {
   SortByLatestStart(records);
 }
 
+bool MayExceedLimit(const RecordList& records) {
+  const auto active_count = std::ranges::count_if(records, IsStreamActive);
+  return std::ranges::any_of(records, [active_count](const proto::StreamRecord& record) {
+    return record.viewer().max_streams() != 0 && record.viewer().max_streams() < active_count;
+  });
+}
+
 RecordList SelectExcessStreams(RecordList records) {
   std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.viewer().is_stopping(); });
   SortByLatestStart(records);

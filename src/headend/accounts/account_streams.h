@@ -33,6 +33,9 @@ void SortByLatestUse(RecordList& records);
 // SortByLatestStart.
 void RemoveDuplicateAdmissions(RecordList& records);
 
+// Returns false if no limit of any of `records` is below the number of active ones.
+bool MayExceedLimit(const RecordList& records);
+
 // Returns the active streams beyond the max_streams of the one in use that started last. Of the others, it selects
 // finished downloads first, and then the oldest. A stream whose ticket is not used displaces no other.
 RecordList SelectExcessStreams(RecordList records);

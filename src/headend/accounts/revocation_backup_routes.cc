@@ -1,7 +1,5 @@
 #include "headend/accounts/revocation_backup_routes.h"
 
-#include <set>
-
 #include "base/task_completion.h"
 #include "protocol/proto_json.h"
 
@@ -11,17 +9,20 @@ namespace {
 Result<StreamRecordMap> MakeRecords(const proto::RevocationList& list, WallTime now) {
   StreamRecordMap records;
   for (const proto::RevocationList::Entry& entry : list.revocations()) {
-    if (entry.id() == 0 || entry.revocation_unix_ms() <= 0 ||
+    if (entry.id() == 0 || entry.shard() >= kShardCount || entry.revocation_unix_ms() <= 0 ||
         entry.revocation_unix_ms() > (now + kMaxRevocationLead).time_since_epoch() / 1ms) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the revocation {} has revocation_unix_ms {}: expected an id, and a time from 1 to a day ahead "
-                       "of the head-end's clock",
-                       FormatId(StreamId{entry.id()}), entry.revocation_unix_ms());
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "the revocation {} has shard {} and revocation_unix_ms {}: expected an id, a shard below {}, and "
+          "a time from 1 to a day ahead of the head-end's clock",
+          FormatId(StreamId{entry.id()}), entry.shard(), entry.revocation_unix_ms(), kShardCount);
     }
     proto::StreamRecord record;
     record.mutable_ticket()->set_stream_id(entry.id());
     record.set_is_revoked(true);
     record.set_link_revocation_unix_ms(entry.revocation_unix_ms());
+    if (entry.has_shard()) record.mutable_shard_entry()->set_shard(entry.shard());
+    SetUpdateTime(now, record);
     MergeStreamRecord(record, records[StreamId{entry.id()}]);
   }
   return records;
@@ -29,9 +30,9 @@ Result<StreamRecordMap> MakeRecords(const proto::RevocationList& list, WallTime 
 
 }  // namespace
 
-RevocationBackupRoutes::RevocationBackupRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
-                                               AccountDirectory& directory)
-    : context_(context), keys_(headend.keys), router_(router), directory_(directory) {
+RevocationBackupRoutes::RevocationBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards,
+                                               StreamRegistry& registry)
+    : context_(context), keys_(headend.keys), shards_(shards), registry_(registry) {
   headend.api.AddRoute("GET", "/v1/revocations", Role::kIngest, [this](const ApiCall& call) {
     calls_.AddTask(ReportCompletion(ListRevocations(), [call](const Result<proto::RevocationList>& list) {
       list ? call.Reply(ConvertMessageToJson(*list)) : call.Fail(ForwardError(list));
@@ -45,16 +46,29 @@ RevocationBackupRoutes::RevocationBackupRoutes(HeadendContext headend, StreamCon
   });
 }
 
+Task<ShardClient::BatchRead> RevocationBackupRoutes::ReadRevocations() {
+  co_await shards_.WaitForMap(ShardConsistency::kRevocations);
+  auto read = co_await shards_.ReadAllRevocations();
+  for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
+    if (read->GetConsistency(context_.cluster, shard) >= ShardConsistency::kRevocations) continue;
+    co_return MakeError(
+        ErrorCode::kUnavailable, "cannot read the revocations of account shard {}: {}", shard,
+        read->completeness ? "its groups are unknown or abandoned" : read->completeness.error().message);
+  }
+  co_return read;
+}
+
 Task<proto::RevocationList> RevocationBackupRoutes::ListRevocations() {
-  const auto records = co_await ReadRevocations(context_, {});
-  if (!records) co_return ForwardError(records);
+  const auto read = co_await ReadRevocations();
+  if (!read) co_return ForwardError(read);
   proto::RevocationList list;
   list.set_cluster_id(keys_.cluster_id);
-  for (const auto& [id, record] : *records) {
+  for (const auto& [id, record] : read->records) {
     if (!RevokesUrls(record)) continue;
     proto::RevocationList::Entry& entry = *list.add_revocations();
     entry.set_id(std::to_underlying(id));
     entry.set_revocation_unix_ms(record.link_revocation_unix_ms());
+    if (record.has_shard_entry()) entry.set_shard(record.shard_entry().shard());
   }
   co_return list;
 }
@@ -69,68 +83,43 @@ Task<size_t> RevocationBackupRoutes::RestoreRevocations(Json body) {
   const Result<StreamRecordMap> records = MakeRecords(list, context_.loop.GetWallTime());
   if (!records) co_return ForwardError(records);
   if (records->empty()) co_return 0;
-  const auto missing_count = co_await CountMissingRecords(*records);
-  if (!missing_count) co_return ForwardError(missing_count);
-  if (!*missing_count) co_return 0;
+  auto stored = co_await ReadRevocations();
+  if (!stored) co_return ForwardError(stored);
+  const size_t missing_count = std::ranges::count_if(*records, [&stored](const auto& entry) {
+    return stored->records[entry.first].link_revocation_unix_ms() < entry.second.link_revocation_unix_ms();
+  });
+  Result<> result = stored->completeness ? context_.catalog.CheckComplete() : stored->completeness;
+  if (!result && missing_count == 0) co_return 0;
+  if (!result) co_return ForwardError(result);
   // A read also finds a record that a failed call has left on too few nodes, so all are written.
-  Result<> result = co_await StoreRecords(*records);
+  const auto written = co_await shards_.WriteRecords(*records, proto::AccessShards::SYNCED);
+  result = written->completeness;
   if (result) result = co_await EndCoveredStreams(*records);
   if (!result) co_return ForwardError(result);
-  co_return **missing_count;
+  co_return missing_count;
 }
 
-Task<std::optional<size_t>> RevocationBackupRoutes::CountMissingRecords(const StreamRecordMap& records) {
-  proto::FindStreams request;
-  for (const auto& [id, record] : records) request.add_stream_ids(std::to_underlying(id));
-  std::map<GroupIndex, Task<QuorumRead>> searches;
-  for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    searches.emplace(index, SearchGroup(context_, group.config, request));
-  }
-  Result<> completeness = context_.catalog.CheckComplete();
-  if (searches.empty()) completeness = MakeError(ErrorCode::kUnavailable, "the cluster has no group yet");
-  bool has_answer = false;
-  std::set<StreamId> missing_ids;
-  for (const auto& [index, search] : searches) {
-    auto read = co_await search;
-    if (completeness) completeness = read ? CheckGroupRead(context_.cluster, index, *read) : ForwardError(read);
-    if (!read) continue;
-    has_answer = true;
-    for (const auto& [id, record] : records) {
-      if (read->records[id].link_revocation_unix_ms() < record.link_revocation_unix_ms()) missing_ids.insert(id);
-    }
-  }
-  if (completeness) co_return missing_ids.size();
-  if (has_answer && missing_ids.empty()) co_return std::nullopt;
-  co_return ForwardError(completeness);
-}
-
-Task<> RevocationBackupRoutes::StoreRecords(const StreamRecordMap& records) {
-  proto::StreamOperation operation;
-  // One group at a time bounds the calls in flight. A group that is added meanwhile has the highest index, and is
-  // included.
-  for (auto group = context_.cluster.GetGroups().begin(); group != context_.cluster.GetGroups().end();) {
-    const GroupIndex index = group->first;
-    std::vector<Task<proto::StreamRecord>> writes;
-    for (const auto& [id, record] : records) {
-      *operation.mutable_store_revocation() = record;
-      writes.push_back(router_.SendOperation(index, operation));
-    }
-    const auto written = co_await CollectResults(std::move(writes));
-    if (!written) co_return ForwardError(written);
-    group = context_.cluster.GetGroups().upper_bound(index);
-  }
-  co_return {};
-}
-
+// A backup has only the hashes of accounts and links, by which no shard can be searched.
 Task<> RevocationBackupRoutes::EndCoveredStreams(const StreamRecordMap& records) {
-  proto::FindStreams request;
-  request.set_matches_reservations(true);
-  auto found = co_await SearchGroups(context_, request);
-  if (!found->completeness) co_return found->completeness;
   RevocationSet set;
   set.AddRecords(records);
-  std::erase_if(found->streams, [&set](const auto& record) { return !set.CoversTicket(record.ticket()); });
-  co_return co_await directory_.RevokeStreams(std::move(found->streams), /*limit_ballot=*/0);
+  proto::FindStreams request;
+  request.set_matches_reservations(true);
+  std::vector<Task<QuorumRead>> searches;
+  for (const auto& [index, group] : context_.cluster.GetGroups())
+    searches.push_back(SearchGroup(context_, group.config, request));
+  std::vector<Task<proto::StreamRecord>> reconciliations;
+  const proto::StreamRecord no_revocation;
+  for (const Task<QuorumRead>& search : searches) {
+    const auto read = co_await search;
+    if (!read) co_return ForwardError(read);
+    for (const auto& [id, record] : read->records) {
+      if (set.CoversTicket(record.ticket()))
+        reconciliations.push_back(registry_.ReconcileStream(record, no_revocation));
+    }
+  }
+  const auto reconciled = co_await CollectResults(std::move(reconciliations));
+  co_return reconciled ? Result<>() : ForwardError(reconciled);
 }
 
 }  // namespace stripecast

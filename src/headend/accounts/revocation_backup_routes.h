@@ -1,6 +1,6 @@
 #pragma once
 
-#include "headend/accounts/account_directory.h"
+#include "headend/accounts/stream_registry.h"
 #include "headend/headend_context.h"
 #include "protocol/revocation_list.pb.h"
 
@@ -10,24 +10,22 @@ namespace stripecast {
 // them. Not thread-safe.
 class RevocationBackupRoutes {
  public:
-  // `router` and `directory` must outlive this object.
-  RevocationBackupRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
-                         AccountDirectory& directory);
+  // `shards` and `registry` must outlive this object.
+  RevocationBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards, StreamRegistry& registry);
 
  private:
   Task<proto::RevocationList> ListRevocations();
-  // Returns the number of revocations that a group lacked.
+  // Fails unless the answers cover every shard.
+  Task<ShardClient::BatchRead> ReadRevocations();
+  // Returns the number of revocations that the cluster lacked. It needs every group, unless that is 0, as when a title
+  // is repaired from a backup.
   Task<size_t> RestoreRevocations(Json body);
-  // Fails if a group is unavailable, unless the others lack none of `records`, as when a title is repaired from a
-  // backup. The result is then nullopt.
-  Task<std::optional<size_t>> CountMissingRecords(const StreamRecordMap& records);
-  Task<> StoreRecords(const StreamRecordMap& records);
   Task<> EndCoveredStreams(const StreamRecordMap& records);
 
   StreamContext context_;
   const KeyRing& keys_;
-  StreamRouter& router_;
-  AccountDirectory& directory_;
+  ShardClient& shards_;
+  StreamRegistry& registry_;
   TaskGroup calls_;
 };
 

@@ -13,10 +13,10 @@ int64_t GetUnixMilliseconds(WallTime time) { return time.time_since_epoch() / 1m
 }  // namespace
 
 StreamId GetRevocationId(uint64_t link_id, std::string_view account) {
-  return DeriveStreamId(/*home_group=*/0, fmt::format("revocation {} {}", link_id, account));
+  return DeriveRecordId(fmt::format("revocation {} {}", link_id, account));
 }
 
-StreamId GetAllLinksRevocationId() { return DeriveStreamId(/*home_group=*/0, "revocation of all links"); }
+StreamId GetAllLinksRevocationId() { return DeriveRecordId("revocation of all links"); }
 
 bool RevokesUrls(const proto::StreamRecord& revocation) {
   return revocation.is_revoked() || GetStreamId(revocation) == GetAllLinksRevocationId();
@@ -52,11 +52,6 @@ void RevocationSet::AddRecord(const proto::StreamRecord& record) {
 
 void RevocationSet::AddRecords(const StreamRecordMap& records) {
   for (const auto& [id, record] : records) AddRecord(record);
-}
-
-void RevocationSet::EraseExpired(WallTime now) {
-  const int64_t oldest_unix_ms = GetUnixMilliseconds(now - kRevocationRetention);
-  std::erase_if(times_unix_ms_, [oldest_unix_ms](const auto& entry) { return entry.second < oldest_unix_ms; });
 }
 
 int64_t RevocationSet::FindTime(StreamId id) const {

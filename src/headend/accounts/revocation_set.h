@@ -40,15 +40,14 @@ class RevocationSet {
   // Ignores the record of a stream.
   void AddRecord(const proto::StreamRecord& record);
   void AddRecords(const StreamRecordMap& records);
-  void EraseExpired(WallTime now);
 
   // Returns the time of the revocation with `id`, or 0 if there is none.
   [[nodiscard]] int64_t FindTime(StreamId id) const;
   // Returns the time of the last revocation of `account` or of all links, or 0 if there is none.
   [[nodiscard]] int64_t GetRevocationTime(std::string_view account) const;
   [[nodiscard]] bool CoversTicket(const proto::Ticket& ticket) const;
-  // For a `ticket` with only a link's fields. The revocation of all links ends no stream: the group of a stream that
-  // still exists has every revocation that covers it.
+  // For a `ticket` with only a link's fields. The revocation of all links ends no stream: a revocation has ended the
+  // active streams that it covers in their own groups.
   [[nodiscard]] bool CoversLink(const proto::Ticket& ticket) const;
   // Sets is_revoked if `record` is that of a covered stream.
   void ApplyToRecord(proto::StreamRecord& record) const;

@@ -2,6 +2,7 @@
 
 #include "auth/signed_url.h"
 #include "base/ids.h"
+#include "headend/accounts/shard_entry.h"
 
 namespace stripecast {
 namespace {
@@ -39,7 +40,7 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
     return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
   const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
   proto::LinkClaims link;
-  link.set_link_id(loop.GenerateRandom());
+  link.set_link_id(MakeLinkId(*account, loop.GenerateRandom()));
   link.set_expiry_unix_s(std::chrono::ceil<std::chrono::seconds>(expiry_time.time_since_epoch()).count());
   link.set_account(*account);
   link.set_max_streams(*max_streams);

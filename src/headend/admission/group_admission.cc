@@ -5,7 +5,7 @@
 #include <limits>
 
 #include "auth/track_mask.h"
-#include "headend/streams/stream_id.h"
+#include "headend/accounts/shard_entry.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {
@@ -44,12 +44,12 @@ std::unexpected<Error> MakeRefusalError(const Refusal& refusal, std::string_view
 
 }  // namespace
 
-GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
+GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum, Callback<StreamId> on_change)
     : context_(context),
       group_(quorum.fence().group()),
       quorum_(quorum),
       table_(GetGroupLayout(context.cluster.FindGroup(group_)->config)),
-      tracker_(context, quorum, table_),
+      tracker_(context, quorum, table_, std::move(on_change)),
       forecast_(table_, std::bind_front(&GroupAdmission::FetchManifest, this)),
       cpu_timer_(context.loop.CreateTimer([this] { UpdateCpuCapacity(); })) {
   UpdateCpuCapacity();
@@ -139,7 +139,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         MakeRefusalError(refusal, fmt::format("no capacity for another stream of \"{}\"; retry later", title->name())));
   }
 
-  if (ticket.stream_id() == 0) ticket.set_stream_id(std::to_underlying(GenerateStreamId()));
+  if (ticket.stream_id() == 0) ticket.set_stream_id(std::to_underlying(GenerateStreamId(ticket)));
   const StreamId id = GetStreamId(record);
   table_.PutReservation(id, reservation);
   StoreRecord(std::move(record), [this, id, previous, epoch = reservation.resume_epoch,
@@ -226,9 +226,10 @@ Task<Manifest> GroupAdmission::FetchManifest(ReplicaId replica_id) {
   co_return Manifest::Parse(bytes->span());
 }
 
-StreamId GroupAdmission::GenerateStreamId() const {
+StreamId GroupAdmission::GenerateStreamId(const proto::Ticket& ticket) {
+  const ShardIndex shard = ChooseStreamShard(ticket, context_.loop.GenerateRandom());
   while (true) {
-    const StreamId id = MakeStreamId(group_, context_.loop.GetWallTime(), context_.loop.GenerateRandom());
+    const StreamId id = MakeStreamId(group_, shard, context_.loop.GetWallTime(), ++serial_number_);
     if (FindReservation(id) == nullptr) return id;
   }
 }

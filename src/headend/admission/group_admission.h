@@ -16,8 +16,8 @@ namespace stripecast {
 // recovers every reservation and a deposed owner admits no one. Completions may run inside the call. Not thread-safe.
 class GroupAdmission {
  public:
-  // `quorum` must outlive this object.
-  GroupAdmission(StreamContext context, PositionQuorum& quorum);
+  // `quorum` must outlive this object. For `on_change`, see ReservationTracker.
+  GroupAdmission(StreamContext context, PositionQuorum& quorum, Callback<StreamId> on_change);
 
   // Every other method requires it.
   [[nodiscard]] bool IsRecovered() const { return tracker_.is_recovered(); }
@@ -58,7 +58,7 @@ class GroupAdmission {
   // Returns how many streams fit if those of the table have `load`, and the load of one.
   [[nodiscard]] std::pair<uint32_t, StreamLoad> EstimateCapacity(const GroupResources& resources,
                                                                  const StreamLoad& load) const;
-  [[nodiscard]] StreamId GenerateStreamId() const;
+  StreamId GenerateStreamId(const proto::Ticket& ticket);
   void StoreRecord(proto::StreamRecord record, RecordCompletion done);
 
   StreamContext context_;
@@ -75,6 +75,7 @@ class GroupAdmission {
   TimePoint copy_reserve_end_time_;
   TimePoint outage_hold_end_time_;
   RefusalLog refusals_;
+  uint64_t serial_number_ = context_.loop.GenerateRandom();  // Of the last stream id.
 };
 
 }  // namespace stripecast

@@ -74,10 +74,12 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
           .pauses_without_connection = PausesWithoutConnection(record)};
 }
 
-ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
+ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,
+                                       Callback<StreamId> on_change)
     : context_(context),
       quorum_(quorum),
       table_(table),
+      on_change_(std::move(on_change)),
       group_(quorum.fence().group()),
       scheme_(GetErasureScheme(context.cluster.FindGroup(group_)->config)),
       recovery_timer_(context.loop.CreateTimer([this] { StartRecovery(); })),
@@ -129,6 +131,7 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
         SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
         table_.PutReservation(id, MakeReservation(context_.catalog, current_record, scheme_));
         table_.RecordConnection(id, record->is_paused());
+        on_change_(id);
       }
     }
     done({});
@@ -144,6 +147,7 @@ void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
   quorum_.WriteRecord(record);
   table_.RecordClose(id, context_.loop.GetWallTime());
   table_.EraseReservation(id);
+  on_change_(id);
 }
 
 void ReservationTracker::PollNextNode() {
@@ -168,6 +172,7 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
   for (int index = 0; index < viewers.stream_ids_size(); ++index) {
     const StreamId id{viewers.stream_ids(index)};
     const ViewerState state = ViewerState::Decode(viewers.states().at(index));
+    if (state.is_paused && table_.FindReservation(id) != nullptr && !table_.IsPaused(id)) on_change_(id);
     const Reservation* reservation = table_.RecordConnection(id, state.is_paused);
     if (reservation == nullptr) {
       unknown_ids_.insert(id);
@@ -176,6 +181,7 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
     if (state.mirror_level > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state.mirror_level);
     if (index < viewers.playheads_ms_size() && viewers.playheads_ms(index) > 0) {
       table_.SetPhase(id, context_.loop.GetWallTime() - std::chrono::milliseconds(viewers.playheads_ms(index)));
+      on_change_(id);
     }
   }
   for (int index = 0; index < viewers.closed_stream_ids_size(); ++index) {

@@ -23,8 +23,10 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.
 class ReservationTracker {
  public:
-  // `quorum` and `table` must outlive the tracker.
-  ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table);
+  // `quorum` and `table` must outlive the tracker. `on_change` runs for each stream whose reservation is recovered or
+  // ends, or whose viewer pauses, seeks or continues.
+  ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,
+                     Callback<StreamId> on_change);
 
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   // Returns true if so many nodes have answered a recent poll that no other head-end can have claimed the group.
@@ -49,6 +51,7 @@ class ReservationTracker {
   StreamContext context_;
   PositionQuorum& quorum_;
   ReservationTable& table_;
+  Callback<StreamId> on_change_;
   GroupIndex group_;
   ErasureScheme scheme_;
 

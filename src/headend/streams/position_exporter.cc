@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "headend/accounts/stream_search.h"
+#include "headend/cluster/restored_nodes.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/group_config.h"
 
@@ -110,8 +110,7 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
 proto::StreamRecord PositionExporter::MakeRemovalMark() const {
   const uint64_t group_id = context_.cluster.FindGroup(group_)->config.group_id();
   proto::StreamRecord mark;
-  mark.mutable_ticket()->set_stream_id(
-      std::to_underlying(DeriveStreamId(/*home_group=*/0, fmt::format("removal {}", group_id))));
+  mark.mutable_ticket()->set_stream_id(std::to_underlying(DeriveRecordId(fmt::format("removal {}", group_id))));
   mark.set_link_revocation_unix_ms(context_.loop.GetWallTime().time_since_epoch() / 1ms);
   return mark;
 }
@@ -142,7 +141,11 @@ Task<> PositionExporter::CheckSourceIsCurrent() {
   request.add_stream_ids(std::to_underlying(GetStreamId(MakeRemovalMark())));
   const proto::GroupConfig config = context_.cluster.FindGroup(group_)->config;
   const auto read = co_await SearchGroup(context_, config, request);
-  const Result<> current = read ? CheckGroupRead(context_.cluster, group_, *read) : ForwardError(read);
+  Result<> current = read ? Result<>() : ForwardError(read);
+  if (read && !read->is_current) {
+    current = MakeError(ErrorCode::kUnavailable, "the latest records of group {} may be on an unavailable node; {}",
+                        group_, DescribeStaleReadRemedy(context_.cluster, group_));
+  }
   if (!current) last_failure_.emplace(context_.loop.Now(), current.error());
   co_return {};
 }

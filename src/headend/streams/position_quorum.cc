@@ -61,7 +61,17 @@ class QuorumCounter {
   Completion<> done_;
 };
 
-// Sends a ReadStreams or a FindStreams to every node of a group, and merges the answers. Its calls in flight own it.
+uint32_t CountRequiredAnswers(const proto::GroupConfig& config, const google::protobuf::MessageLite& /*request*/) {
+  return GetQuorumPolicy(config).GetReadQuorum();
+}
+
+uint32_t CountRequiredAnswers(const proto::GroupConfig& config, const proto::AccessShards& request) {
+  const QuorumPolicy quorums = GetQuorumPolicy(config);
+  return std::max(quorums.GetReadQuorum(), request.records().empty() ? 0 : quorums.GetPositionWriteQuorum());
+}
+
+// Sends a ReadStreams, FindStreams or AccessShards to every node of a group, and merges the answers. Its calls in
+// flight own it.
 template <typename Request>
 class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> {
  public:
@@ -69,7 +79,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
       : client_(context.rpc_client),
         request_(std::move(request)),
         quorum_(GetQuorumPolicy(config).GetReadQuorum()),
-        counter_(config, quorum_,
+        counter_(config, CountRequiredAnswers(config, request_),
                  [this, done = std::move(done)](const Result<>& result) mutable {
                    done(result ? Result<QuorumRead>(TakeResult()) : ForwardError(result));
                  }),
@@ -82,10 +92,14 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   }
 
  private:
-  static constexpr bool kIsSearch = std::is_same_v<Request, proto::FindStreams>;
+  static constexpr bool kIsSearch = !std::is_same_v<Request, proto::ReadStreams>;
+  static constexpr bool kIsShardAccess = std::is_same_v<Request, proto::AccessShards>;
 
   void RequestPage(SlotIndex slot, [[maybe_unused]] uint32_t cursor) {
     if constexpr (kIsSearch) request_.set_cursor(cursor);
+    if constexpr (kIsShardAccess) {
+      if (cursor != 0) request_.clear_records();  // Every node has been sent its first request.
+    }
     client_.Call<proto::StreamPage>(addresses_[slot], request_, kNodeTimeout,
                                     std::bind_front(&QuorumReader::HandlePage, this->shared_from_this(), slot));
   }
@@ -100,17 +114,26 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     if (counter_.HasAllAnswers()) return counter_.Complete({});
     if constexpr (kIsSearch) {
       const bool is_current = HasQuorumWithout(catching_up_slots_);
-      if (!is_current && request_.includes_archive()) return;
       // Only positions, which viewers write, can be on fewer nodes than a write quorum.
-      if (is_current && !request_.includes_archive()) return counter_.Complete({});
+      if (is_current && !ReadsPositions() && stale_slots_.empty()) return counter_.Complete({});
+      if (!is_current && (ReadsPositions() || ReadsArchivedCopies())) return;
     }
     if (!straggler_timer_->IsRunning()) straggler_timer_->StartAfter(kStragglerTimeout);
+  }
+
+  [[nodiscard]] bool ReadsPositions() const {
+    if constexpr (!kIsShardAccess) return !request_.stream_ids().empty();
+    return false;
+  }
+
+  [[nodiscard]] bool ReadsArchivedCopies() const {
+    if constexpr (kIsShardAccess) return request_.query().includes_archive();
+    return false;
   }
 
   void AddPage(SlotIndex slot, const proto::StreamPage& page) {
     if (!page.is_current()) catching_up_slots_ |= GetSlotBit(slot);
     result_.max_start_epoch = std::max(result_.max_start_epoch, page.max_start_epoch());
-    result_.listed_groups.insert(page.groups().begin(), page.groups().end());
     for (const proto::StreamRecord& record : page.records()) {
       if (kIsSearch && record.may_be_stale() && !record.has_ticket()) {
         restored_slots_ |= GetSlotBit(slot);
@@ -130,8 +153,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   // A record has expired if a quorum does not hide it. Otherwise the clocks of the nodes that do may be wrong.
   void AddHiddenRecords() {
     for (const auto& [id, hidden] : hidden_records_) {
-      // The record to which a pointer leads may have been deleted.
-      if (HasQuorumWithout(stale_slots_.at(id)) || hidden.is_pointer()) continue;
+      if (HasQuorumWithout(stale_slots_.at(id))) continue;
       proto::StreamRecord& record = result_.records[id];
       // A later stream may have reused the id, and inherits no revocation.
       if (hidden.ticket().resume_epoch() >= record.ticket().resume_epoch()) MergeStreamRecord(hidden, record);
@@ -325,6 +347,12 @@ void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<Strea
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
   request.set_group_id(config.group_id());
   return CallAsync<QuorumRead>(ReadFromQuorum<proto::FindStreams>, context, config, std::move(request));
+}
+
+void AccessGroupShards(StreamContext context, const proto::GroupConfig& config, proto::AccessShards request,
+                       Completion<QuorumRead> done) {
+  request.set_group_id(config.group_id());
+  ReadFromQuorum(context, config, std::move(request), std::move(done));
 }
 
 }  // namespace stripecast

@@ -62,12 +62,14 @@ struct QuorumRead {
   // No read quorum has answered without the nodes that are catching up on a disk from a backup. In a search, each of
   // them adds a record that has may_be_stale and no id.
   bool relies_on_restored_disks = false;
-  std::set<GroupIndex> listed_groups;  // See StreamPage.groups.
   uint64_t max_start_epoch = 0;
 };
 
 // Reads all pages of `request` from the nodes of `config`. It needs no owner.
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
+// The same for `request`. If that has records, the nodes that answer are also a write quorum.
+void AccessGroupShards(StreamContext context, const proto::GroupConfig& config, proto::AccessShards request,
+                       Completion<QuorumRead> done);
 
 // Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded, or
 // with `needs_every_node` when all have.

@@ -8,6 +8,7 @@ class WrongClockTest : public GroupOfThreeTest {
  protected:
   void SetUp() override {
     GroupOfThreeTest::SetUp();
+    RemoveGroup(1);  // Its nodes would have the position too.
     admission =
         world.Await<Admission>([&](auto done) { api.AdmitStream({.title = "film", .account = "customer"}, done); })
             .value();

@@ -6,9 +6,6 @@
 #include "base/task_completion.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
-#include "headend/cluster/restored_nodes.h"
-#include "headend/streams/stream_id.h"
-#include "io/loop_tasks.h"
 
 namespace stripecast {
 namespace {
@@ -17,7 +14,6 @@ using Operation = proto::StreamOperation;
 
 constexpr size_t kMaxQueuedOperations = 64;
 constexpr uint32_t kMaxHopCount = 16;
-constexpr Duration kRecoveryPollInterval = 1s;
 constexpr uint64_t kAnyEpoch = std::numeric_limits<uint64_t>::max();
 
 // A new viewer continues a replaced title at the same media time, in a rendition that the new version has.
@@ -32,24 +28,21 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   }
 }
 
-void IgnoreResult(const Result<proto::StreamRecord>& /*result*/) {}
-
 }  // namespace
 
-StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum,
-                                     GroupAdmission& admission, GroupRevocations& revocations)
+StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, StreamRegistry& registry,
+                                     StreamLimiter& limiter, PositionQuorum& quorum, GroupAdmission& admission,
+                                     PositionCopier& copier)
     : context_(context),
       group_(quorum.fence().group()),
       router_(router),
+      registry_(registry),
+      limiter_(limiter),
       quorum_(quorum),
       admission_(admission),
-      revocations_(revocations) {
-  tasks_.AddTask(EndRevokedReservations());
-}
+      copier_(copier) {}
 
 void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion done) {
-  if (operation.has_store_revocation())
-    return revocations_.StoreRevocation(operation.store_revocation(), std::move(done));
   // An operation in the stream's queue may have sent it and be waiting for it, so it must not wait there too.
   if (operation.has_reserve())
     return tasks_.AddTask(
@@ -72,30 +65,32 @@ Task<proto::StreamRecord> StreamCoordinator::AcceptReservation(Operation::Reserv
   if (!AreReplicasServing(context_.catalog, ticket)) co_await CallAsync(&CatalogView::Refresh, context_.catalog);
   if (!AreReplicasServing(context_.catalog, ticket))
     co_return MakeError(ErrorCode::kReplicaWithdrawn, "a replica in group {} takes no new streams", group_);
-  if (ticket.issue_unix_ms() == 0 && !ticket.account().empty())
-    ticket.set_issue_unix_ms(revocations_.GetAdmissionIssueTime(ticket.account()));
-  if (revocations_.set().CoversTicket(ticket)) co_return MakeRevokedUrlError();
   const Reservation* reservation = admission_.FindReservation(GetStreamId(record));
   if (reservation != nullptr && reservation->resume_epoch >= ticket.resume_epoch())
     co_return MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry",
                         FormatId(GetStreamId(record)));
+  const bool is_first_reservation = reservation == nullptr;
   auto reserved = co_await CallAsync<proto::StreamRecord>(&GroupAdmission::ReserveStream, admission_, std::move(record),
                                                           reserve.is_last_replica());
   if (!reserved) co_return reserved;
-  co_return co_await RunAction(StreamAction::kRejectIfRevoked, std::move(*reserved), /*may_change_renditions=*/false);
+  auto registered = co_await RegisterGrant(*reserved);
+  if (!registered && is_first_reservation)
+    admission_.ReleaseStream(GetStreamId(*reserved), reserved->ticket().resume_epoch());
+  co_return registered;
 }
 
 Task<> StreamCoordinator::ProcessQueue(StreamId id) {
   for (auto& queue = queues_.at(id); !queue.empty(); queue.pop_front()) {
     Operation& operation = queue.front().operation;
-    Result<proto::StreamRecord> result = co_await LocateRecord(operation);
+    Result<LocatedStream> stream = co_await locator_.LocateStream(operation);
     // The stream may point back here by then, so the operation leaves the queue first.
-    if (result && !operation.has_synchronize() && IsElsewhere(*result)) {
-      tasks_.AddTask(ReportCompletion(FollowPointer(result->ticket().group(), std::move(operation)),
+    if (stream && stream->is_elsewhere) {
+      tasks_.AddTask(ReportCompletion(FollowPointer(stream->record.ticket().group(), std::move(operation)),
                                       std::move(queue.front().done)));
       continue;
     }
-    if (result) result = co_await ApplyOperation(operation, std::move(*result));
+    Result<proto::StreamRecord> result = stream ? Result<proto::StreamRecord>() : ForwardError(stream);
+    if (stream) result = co_await ApplyOperation(operation, std::move(*stream));
     if (!result && operation.renew().scope() >= Operation::Renew::REPLICAS &&
         admission_.FindReservation(id) != nullptr) {
       // The viewer keeps its replicas. Another group may have stored a ticket of the failed attempt, so it needs an
@@ -110,67 +105,6 @@ Task<> StreamCoordinator::ProcessQueue(StreamId id) {
   co_return {};
 }
 
-bool StreamCoordinator::IsElsewhere(const proto::StreamRecord& record) const {
-  return record.ticket().resume_epoch() != 0 &&
-         ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_;
-}
-
-Task<proto::StreamRecord> StreamCoordinator::LocateRecord(const Operation& operation) {
-  // 1. Read this group's copy.
-  const StreamId id{operation.stream_id()};
-  auto record = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
-  if (!record || operation.has_synchronize()) co_return record;
-  const bool is_unknown = record->ticket().resume_epoch() == 0;
-  if (record->may_be_stale() && !(is_unknown && operation.has_admit())) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the latest position of stream {} may be on an unavailable node of group {}; {}", FormatId(id),
-                        group_, DescribeStaleReadRemedy(context_.cluster, group_));
-  }
-  const GroupIndex holder = is_unknown ? group_ : record->ticket().group();
-  const Result<> confirmed = co_await router_.ConfirmGroup(holder);
-  if (!confirmed) co_return ForwardError(confirmed);
-  if (IsElsewhere(*record)) co_return record;
-
-  // 2. An abandoned group took its records and pointers with it, so the stream may be in any other. Most idempotency
-  // keys are new, so an admission searches for no other cause.
-  const GroupIndex home_group = GetHomeGroup(id);
-  const bool is_lost = !is_unknown && IsPositionLost(context_.cluster, *record);
-  const bool needs_search =
-      operation.has_admit()
-          ? (is_lost && !record->is_revoked()) || (is_unknown && IsGroupAbandoned(context_.cluster, home_group))
-          : is_lost || (is_unknown && (operation.hop_count() > 0 || context_.cluster.IsGroupRemoved(home_group)));
-  if (needs_search) {
-    proto::FindStreams request;
-    request.add_stream_ids(std::to_underlying(id));
-    request.set_includes_archive(true);
-    const auto found = co_await SearchGroups(context_, request);
-    for (const proto::StreamRecord& copy : found->streams) {
-      if (!copy.is_pointer() && IsElsewhere(copy)) co_return copy;
-    }
-    if (!found->completeness) co_return ForwardError(found->completeness);
-    if (is_lost && !operation.has_admit()) {
-      co_return MakeError(ErrorCode::kNotFound,
-                          "the position of stream {} may have been lost with group {}; start a new stream, for "
-                          "example at its last known position of {} s",
-                          FormatId(id), holder, ToSeconds(Duration(record->position_us())));
-    }
-    if (!operation.has_admit()) co_return MakeUnknownStreamError(id);
-  }
-  if (is_unknown && operation.has_renew() && !IsGroupKnown(context_.cluster, home_group))
-    co_return MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", home_group);
-  if (is_unknown) co_return record;
-
-  // 3. An idempotency key whose position or film is gone starts a new stream, with higher epochs.
-  const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record->ticket().title_id()});
-  const bool has_no_film = title != nullptr && IsOfDeletedFilm(*title, record->ticket());
-  if (operation.has_admit() && (is_lost || has_no_film) && !record->is_revoked()) {
-    record->set_forwarded_epoch(std::max(record->forwarded_epoch(), record->ticket().resume_epoch()));
-    record->clear_ticket();
-  }
-  ReleaseIfGroupIsRemoved(context_.cluster, *record);
-  co_return record;
-}
-
 Task<proto::StreamRecord> StreamCoordinator::FollowPointer(GroupIndex group, Operation operation) {
   if (operation.hop_count() >= kMaxHopCount)
     co_return MakeError(ErrorCode::kUnavailable, "stream {} is moving", FormatId(StreamId{operation.stream_id()}));
@@ -181,11 +115,12 @@ Task<proto::StreamRecord> StreamCoordinator::FollowPointer(GroupIndex group, Ope
   co_return record;
 }
 
-Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& operation, proto::StreamRecord record) {
+Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& operation, LocatedStream stream) {
+  const proto::StreamRecord& record = stream.record;
   const auto is_listed = [&] { return FindRendition(context_.catalog, record.ticket()) != nullptr; };
   const auto decide_transition = [&] {
     const Reservation* reservation = admission_.FindReservation(StreamId{operation.stream_id()});
-    return DecideTransition(record, operation, {group_, revocations_.set(), reservation, is_listed()});
+    return DecideTransition(record, operation, {group_, stream.revocations, reservation, is_listed()});
   };
   Result<Transition> transition = decide_transition();
   // After a loss of etcd, the catalog may lack the rendition of a valid reservation.
@@ -222,10 +157,7 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
     case kStore:
       co_return co_await WriteRecord(record);
     case kRevoke:
-      record.set_is_revoked(true);
-      result = co_await WriteRecord(record);
-      if (result) admission_.ReleaseStream(id, kAnyEpoch);
-      co_return result;
+      co_return co_await RevokeStream(std::move(record));
     case kReissue:
       if (const auto* title = context_.catalog.FindById(TitleId{record.ticket().title_id()});
           title != nullptr && may_change_renditions)
@@ -239,15 +171,45 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
       result = co_await ReserveVersion(record, may_change_renditions);
       if (result && result->ticket().group() != group_) admission_.ReleaseStream(id, record.ticket().resume_epoch());
       co_return result;
-    case kRejectIfRevoked:
-      if (!revocations_.set().CoversTicket(record.ticket())) co_return record;
-      result = co_await RunAction(kRevoke, std::move(record), may_change_renditions);
-      if (!result) co_return result;
-      break;
+    case kRegister:
+      co_return co_await RegisterGrant(std::move(record));
     case kReject:
       break;
   }
   co_return MakeRevokedUrlError();
+}
+
+Task<proto::StreamRecord> StreamCoordinator::RegisterGrant(proto::StreamRecord record) {
+  const StreamId id = GetStreamId(record);
+  copier_.TrackStream(id);
+  const auto registration = co_await registry_.RegisterStream(record);
+  if (!registration) co_return ForwardError(registration);
+  if (registration->is_revoked) {
+    auto revoked = co_await RevokeStream(std::move(record));
+    co_return revoked ? MakeRevokedUrlError() : revoked;
+  }
+  if (registration->later_copy) {
+    MergeStreamRecord(*registration->later_copy, record);
+    if (record.ticket().group() != group_) co_await locator_.YieldStream(std::move(record));
+    co_return MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry", FormatId(id));
+  }
+  if (registration->may_exceed_limit) limiter_.EnforceLimit(record.ticket().account());
+  co_return record;
+}
+
+Task<proto::StreamRecord> StreamCoordinator::RevokeStream(proto::StreamRecord record) {
+  record.set_is_revoked(true);
+  auto written = co_await WriteRecord(record);
+  if (!written) co_return written;
+  admission_.ReleaseStream(GetStreamId(record), kAnyEpoch);
+  // Without it, the stream could continue from its copy while this group is unavailable.
+  const auto registration = co_await registry_.RegisterStream(*written);
+  if (!registration) co_return ForwardError(registration);
+  if (!registration->later_copy || registration->later_copy->ticket().group() == group_) co_return written;
+  // Another group has just granted a ticket. The reconciliation may have to pass this group's queue, and so cannot be
+  // awaited.
+  registry_.QueueReconciliation(*registration->later_copy);
+  co_return MakeError(ErrorCode::kUnavailable, "stream {} is moving; retry", FormatId(GetStreamId(record)));
 }
 
 Task<proto::StreamRecord> StreamCoordinator::ReserveVersion(proto::StreamRecord record, bool may_change_renditions) {
@@ -284,19 +246,6 @@ Task<> StreamCoordinator::GuardEpoch(const proto::Ticket& ticket) {
 
 Task<proto::StreamRecord> StreamCoordinator::WriteRecord(const proto::StreamRecord& record) {
   return CallAsync<proto::StreamRecord>(&PositionQuorum::WriteRecord, quorum_, record);
-}
-
-Task<> StreamCoordinator::EndRevokedReservations() {
-  while (true) {
-    co_await SleepFor(context_.loop, kRecoveryPollInterval);
-    if (!admission_.IsRecovered() || !revocations_.is_loaded()) continue;
-    const auto records = co_await CallAsync<StreamRecordMap>(&PositionQuorum::ReadReservedRecords, quorum_);
-    if (!records) continue;
-    for (const auto& [id, record] : *records) {
-      if (revocations_.set().CoversTicket(record.ticket())) ExecuteOperation(MakeSynchronization(record), IgnoreResult);
-    }
-    co_return {};
-  }
 }
 
 }  // namespace stripecast

@@ -7,21 +7,39 @@
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kGroupBitCount = 14;
 constexpr uint32_t kTimeBitCount = 24;
+constexpr uint32_t kShardBitCount = 12;
+// The values of the low bits from this one on name a shard.
+constexpr uint32_t kFirstShardValue = (1U << kHomeGroupBitCount) - kShardCount;
+// It is odd, so it permutes the serial numbers, and spreads consecutive ones over the archive's files.
+constexpr uint64_t kSerialMultiplier = 10'125;
+
+uint32_t GetLowBits(StreamId id) { return std::to_underlying(id) % (1U << kHomeGroupBitCount); }
 
 }  // namespace
 
-GroupIndex GetHomeGroup(StreamId id) { return std::to_underlying(id) % (1U << kGroupBitCount); }
-
-StreamId MakeStreamId(GroupIndex home_group, WallTime now, uint64_t random) {
-  const uint64_t seconds = static_cast<uint64_t>(now.time_since_epoch() / 1s) % (1U << kTimeBitCount);
-  return StreamId{(random << kTimeBitCount | seconds) << kGroupBitCount | home_group};
+std::optional<GroupIndex> GetHomeGroup(StreamId id) {
+  return GetLowBits(id) < kFirstShardValue ? std::optional(GetLowBits(id)) : std::nullopt;
 }
 
-StreamId DeriveStreamId(GroupIndex home_group, std::string_view key) {
-  const uint64_t hash = std::stoull(ComputeSha256(AsBytes(key)).substr(0, 16), nullptr, 16);
-  return StreamId{hash << kGroupBitCount | home_group};
+ShardIndex GetStreamShard(StreamId id) {
+  if (!GetHomeGroup(id)) return GetLowBits(id) - kFirstShardValue;
+  return (std::to_underlying(id) >> (kHomeGroupBitCount + kTimeBitCount)) % kShardCount;
+}
+
+StreamId MakeStreamId(GroupIndex home_group, ShardIndex shard, WallTime now, uint64_t serial_number) {
+  const uint64_t seconds = static_cast<uint64_t>(now.time_since_epoch() / 1s) % (1U << kTimeBitCount);
+  const uint64_t prefix = (serial_number * kSerialMultiplier) << kShardBitCount | shard;
+  return StreamId{(prefix << kTimeBitCount | seconds) << kHomeGroupBitCount | home_group};
+}
+
+StreamId DeriveStreamId(std::string_view key, std::optional<ShardIndex> shard) {
+  const StreamId hash = DeriveRecordId(key);
+  return StreamId{std::to_underlying(hash) + kFirstShardValue + shard.value_or(GetStreamShard(hash))};
+}
+
+StreamId DeriveRecordId(std::string_view name) {
+  return StreamId{std::stoull(ComputeSha256(AsBytes(name)).substr(0, 16), nullptr, 16) << kHomeGroupBitCount};
 }
 
 const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& groups, GroupIndex group) {

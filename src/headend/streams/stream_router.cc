@@ -49,13 +49,6 @@ bool IsReplicaServing(const CatalogView& catalog, ReplicaId id) {
 
 }  // namespace
 
-Operation MakeSynchronization(const proto::StreamRecord& record) {
-  Operation operation;
-  operation.set_stream_id(record.ticket().stream_id());
-  *operation.mutable_synchronize() = record;
-  return operation;
-}
-
 bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket) {
   const auto is_usable = [&](const auto& covered) {
     return IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
@@ -137,8 +130,7 @@ Task<proto::StreamRecord> StreamRouter::SendOperation(GroupIndex group, Operatio
   operation.set_group(view->config.group());
   if (view->is_owned || claims_.IsHeld(operation.group()))
     co_return co_await CallAsync<proto::StreamRecord>(execute_locally_, std::move(operation));
-  const bool has_alternative = operation.has_synchronize() || operation.has_store_revocation() ||
-                               (operation.has_reserve() && !operation.reserve().is_last_replica());
+  const bool has_alternative = operation.has_reserve() && !operation.reserve().is_last_replica();
   std::string address = claims_.GetHolderAddress(view->config);
   if (peers_.IsUnreachable(address)) {
     const int slot_count = view->config.slots_size();

@@ -58,8 +58,6 @@ class StreamRouter {
   std::unique_ptr<Timer> outage_timer_;
 };
 
-proto::StreamOperation MakeSynchronization(const proto::StreamRecord& record);
-
 // Returns whether every replica that `ticket` names takes new streams.
 bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket);
 

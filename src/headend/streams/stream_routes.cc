@@ -6,6 +6,7 @@
 #include "auth/track_mask.h"
 #include "base/refusal.h"
 #include "headend/accounts/account_streams.h"
+#include "headend/accounts/shard_entry.h"
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/group_admission.h"
 #include "headend/admission/replica_choice.h"
@@ -216,8 +217,15 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
 
 }  // namespace
 
-StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, PeerMonitor& peers)
-    : context_(context), keys_(headend.keys), router_(router), peers_(peers), metrics_(headend.runtime.metrics) {
+StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
+                           StreamRegistry& registry, AccountDirectory& accounts, PeerMonitor& peers)
+    : context_(context),
+      keys_(headend.keys),
+      router_(router),
+      registry_(registry),
+      accounts_(accounts),
+      peers_(peers),
+      metrics_(headend.runtime.metrics) {
   for (const std::string_view name : kResourceNames) GetRefusalCounter(metrics_, std::string(name));
   const auto add_grant_route = [&](const ApiEndpoint& endpoint, auto handler, prometheus::Counter& success_count) {
     headend.api.AddRoute("POST", endpoint, Role::kBackend, [this, handler, &success_count](const ApiCall& call) {
@@ -265,20 +273,44 @@ Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
 }
 
 Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest& request, Operation::Admit admit) {
-  if (request.idempotency_key().empty()) {
+  // 1. Read the revocations, and the key's stream. Every head-end derives the same id for a key.
+  proto::Ticket ticket = MakeInitialRecord(admit).ticket();
+  const bool has_key = !request.idempotency_key().empty();
+  if (has_key) {
+    const Json key = {request.idempotency_key(), request.account(), admit.title_id(), request.rendition()};
+    const auto shard = request.account().empty() ? std::nullopt : std::optional(GetAccountShard(request.account()));
+    ticket.set_stream_id(std::to_underlying(DeriveStreamId(SerializeJson(key), shard)));
+    const Result<> built = co_await registry_.ConfirmShardsAreBuilt();
+    if (!built) co_return ForwardError(built);
+  }
+  const auto copy = co_await registry_.ReadStream(ticket, /*link_id=*/0, ShardConsistency::kRevocations);
+  if (!copy) co_return ForwardError(copy);
+  if (ticket.issue_unix_ms() == 0 && !ticket.account().empty()) {
+    const int64_t revocation_unix_ms = copy->revocations.GetRevocationTime(ticket.account());
+    const WallTime now = context_.loop.GetWallTime();
+    // Only the clock can place the stream after a revocation that the answers lack.
+    ticket.set_issue_unix_ms(copy->completeness ? GetIssueTime(revocation_unix_ms, now)
+                                                : GetNextRevocationTime(revocation_unix_ms, now));
+    admit.mutable_viewer()->set_issue_unix_ms(ticket.issue_unix_ms());
+  }
+  if (copy->revocations.CoversTicket(ticket)) co_return MakeRevokedUrlError();
+  const StreamId id{copy->record.has_ticket() ? copy->record.ticket().stream_id() : ticket.stream_id()};
+  const Result<> limited =
+      co_await accounts_.CheckLinkLimit(request.link_id(), request.account(), request.max_link_streams(), id);
+  if (!limited) co_return ForwardError(limited);
+
+  // 2. Reserve.
+  if (!has_key) {
     // A replica that answers too late leaves a second stream, as does a repetition by the client. Only the lists of an
     // account need to recognize them.
     const uint64_t request_id = request.admission_id() != 0 ? request.admission_id() : context_.loop.GenerateRandom();
     admit.mutable_viewer()->set_request_id(request.account().empty() ? 0 : request_id);
-    return router_.ReserveStream(MakeInitialRecord(admit), /*may_downgrade=*/true, /*guard=*/nullptr);
+    co_return co_await router_.ReserveStream(MakeInitialRecord(admit), /*may_downgrade=*/true, /*guard=*/nullptr);
   }
-  // Every head-end derives the same id, so the owner of its home group sees all repetitions.
-  const GroupIndex home_group = GetTitleHomeGroup(*context_.catalog.FindByName(request.title()));
-  const Json key = {request.idempotency_key(), request.account(), admit.title_id(), request.rendition()};
   Operation operation;
-  operation.set_stream_id(std::to_underlying(DeriveStreamId(home_group, SerializeJson(key))));
+  operation.set_allows_stale_position(request.allow_stale_position());
   *operation.mutable_admit() = std::move(admit);
-  return router_.SendOperation(home_group, std::move(operation));
+  co_return co_await registry_.SendOperation(id, std::move(operation));
 }
 
 Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
@@ -300,6 +332,11 @@ Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   Operation operation;
   *operation.mutable_resume()->mutable_viewer() = std::move(*viewer);
   operation.mutable_resume()->set_viewer_epoch(request->viewer_epoch());
+  operation.set_allows_stale_position(request->allow_stale_position());
+  const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
+  if (!id) co_return ForwardError(id);
+  const Result<> limited = co_await accounts_.CheckLinkLimit(request->link_id(), "", request->max_link_streams(), *id);
+  if (!limited) co_return ForwardError(limited);
   co_return co_await SendForPath(call, operation);
 }
 
@@ -340,8 +377,7 @@ Task<proto::StreamRecord> StreamRoutes::RevokeStream(ApiCall call) {
 Task<proto::StreamRecord> StreamRoutes::SendForPath(const ApiCall& call, Operation operation) {
   const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
   if (!id) co_return ForwardError(id);
-  operation.set_stream_id(std::to_underlying(*id));
-  co_return co_await router_.SendOperation(GetHomeGroup(*id), std::move(operation));
+  co_return co_await registry_.SendOperation(*id, std::move(operation));
 }
 
 Task<> StreamRoutes::ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count) {
@@ -381,6 +417,7 @@ Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& recor
   info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
   info.set_viewer_epoch(record.viewer_epoch());
   info.set_resume_epoch(ticket.resume_epoch());
+  info.set_is_stale(record.may_be_stale());
   return ConvertMessageToJson(info);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "headend/accounts/account_directory.h"
 #include "headend/headend_context.h"
-#include "headend/streams/stream_router.h"
 #include "protocol/stream_api.pb.h"
 
 namespace stripecast {
@@ -10,8 +10,9 @@ namespace stripecast {
 // and signs the ticket of the resulting record.
 class StreamRoutes {
  public:
-  // `router` and `peers` must outlive this object.
-  StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, PeerMonitor& peers);
+  // The referents must outlive this object.
+  StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, StreamRegistry& registry,
+               AccountDirectory& accounts, PeerMonitor& peers);
 
  private:
   Task<proto::StreamRecord> AdmitStream(ApiCall call);
@@ -30,6 +31,8 @@ class StreamRoutes {
   StreamContext context_;
   const KeyRing& keys_;
   StreamRouter& router_;
+  StreamRegistry& registry_;
+  AccountDirectory& accounts_;
   PeerMonitor& peers_;
   prometheus::Registry& metrics_;
   TaskGroup calls_;

@@ -2,7 +2,8 @@
 
 #include "headend/accounts/account_routes.h"
 #include "headend/accounts/revocation_backup_routes.h"
-#include "headend/accounts/stream_limiter.h"
+#include "headend/accounts/shard_balancer.h"
+#include "headend/accounts/shard_mover.h"
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/hint_store.h"
 #include "headend/streams/position_exporter.h"
@@ -27,14 +28,26 @@ std::unexpected<Error> MakeNoOwnerError(GroupIndex group) {
   return MakeError(ErrorCode::kUnavailable, "the streams of group {} are being recovered or moved; retry", group);
 }
 
+// What a head-end's owned groups share.
+struct SharedServices {
+  PeerMonitor& peers;
+  StreamRouter& router;
+  ShardClient& shards;
+  StreamRegistry& registry;
+  StreamLimiter& limiter;
+};
+
 // The state of one group for one term of ownership, or one claim.
 struct OwnedGroup {
-  OwnedGroup(StreamContext context, KeyValueStore& store, PeerMonitor& peers, StreamRouter& router, GroupIndex group,
+  OwnedGroup(StreamContext context, KeyValueStore& store, SharedServices services, GroupIndex group,
              uint64_t claim_number)
-      : quorum(context, peers, group, claim_number),
-        admission(context, quorum),
-        revocations(context, quorum),
-        coordinator(context, router, quorum, admission, revocations),
+      : quorum(context, services.peers, group, claim_number),
+        copier(context, services.registry, quorum),
+        admission(context, quorum, std::bind_front(&PositionCopier::ScheduleCopy, &copier)),
+        coordinator(context, services.router, services.registry, services.limiter, quorum, admission, copier),
+        mover(context, services.shards, group),
+        balancer(context, services.shards, quorum),
+        limit_checks(services.limiter.CheckAccountsOfGroup(group)),
         experience(context, group),
         exporter(context, quorum, [this] { return IsIdle(); }) {
     if (GetQuorumPolicy(context.cluster.FindGroup(group)->config).UsesPositionHints())
@@ -46,9 +59,12 @@ struct OwnedGroup {
   }
 
   PositionQuorum quorum;
+  PositionCopier copier;
   GroupAdmission admission;
-  GroupRevocations revocations;
   StreamCoordinator coordinator;
+  ShardMover mover;
+  ShardBalancer balancer;
+  Task<> limit_checks;
   ExperienceCollector experience;
   PositionExporter exporter;
   std::optional<HintStore> hints;
@@ -65,10 +81,9 @@ class StreamServiceImpl final : public StreamService {
         peers_(context_, headend.rpc_server),
         claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
-        routes_(headend, context_, router_, peers_),
-        accounts_(context_, router_),
+        routes_(headend, context_, router_, registry_, accounts_, peers_),
         account_routes_(headend, context_, router_, accounts_),
-        backup_routes_(headend, context_, router_, accounts_) {
+        backup_routes_(headend, context_, shards_, registry_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
           ExecuteOperation(std::move(operation), [responder](const Result<proto::StreamRecord>& record) {
@@ -87,7 +102,9 @@ class StreamServiceImpl final : public StreamService {
     });
     cluster.AddRemovalCheck([this](GroupIndex index) {
       OwnedGroup* group = FindRecoveredGroup(index);
-      return group == nullptr ? MakeNoOwnerError(index) : group->exporter.PrepareRemoval();
+      if (group == nullptr) return Result<>(MakeNoOwnerError(index));
+      const Result<> checked = group->balancer.CheckRemoval();
+      return checked ? group->exporter.PrepareRemoval() : checked;
     });
   }
 
@@ -106,7 +123,7 @@ class StreamServiceImpl final : public StreamService {
   OwnedGroup* FindRecoveredGroup(GroupIndex index) {
     const auto group = groups_.find(index);
     if (group == groups_.end()) return nullptr;
-    return group->second.admission.IsRecovered() && group->second.revocations.is_loaded() ? &group->second : nullptr;
+    return group->second.admission.IsRecovered() ? &group->second : nullptr;
   }
 
   void HandleClaim(GroupIndex index, std::optional<uint64_t> claim_number) {
@@ -114,8 +131,8 @@ class StreamServiceImpl final : public StreamService {
     if (auto ended = groups_.extract(index)) completions = std::move(ended.mapped().completions);
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
     if (!claim_number) return;
-    groups_.try_emplace(index, context_, store_, peers_, router_, index, *claim_number);
-    limiter_.ScheduleFullCheck();  // The previous owner's checks may be unfinished.
+    groups_.try_emplace(index, context_, store_, SharedServices{peers_, router_, shards_, registry_, limiter_}, index,
+                        *claim_number);
   }
 
   void ExchangeHints(const proto::ExchangeHints& request, const RpcResponder& responder) {
@@ -131,13 +148,9 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    const bool may_activate = !operation.has_look_up() && !operation.has_synchronize();
-    const GroupIndex index = operation.group();
-    group->coordinator.ExecuteOperation(std::move(operation), [=, this](Result<proto::StreamRecord> record) {
+    group->coordinator.ExecuteOperation(std::move(operation), [group, entry](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
-      if (record && may_activate && record->ticket().group() == index && IsStreamActive(*record))
-        limiter_.EnforceLimit(*record);
       completion(std::move(record));
     });
   }
@@ -148,9 +161,11 @@ class StreamServiceImpl final : public StreamService {
   PeerMonitor peers_;
   GroupClaims claims_;
   StreamRouter router_;
+  ShardClient shards_{context_};
+  StreamRegistry registry_{context_, shards_, router_};
+  AccountDirectory accounts_{context_, shards_, registry_};
+  StreamLimiter limiter_{context_, shards_, router_, peers_};
   StreamRoutes routes_;
-  AccountDirectory accounts_;
-  StreamLimiter limiter_{context_, accounts_, peers_, claims_};
   AccountRoutes account_routes_;
   RevocationBackupRoutes backup_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;

@@ -381,6 +381,7 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   const Admission admission = AdmitStream().value();
   ReportPosition(admission, {.media_time = 50s, .is_closed = true}, 0b111);
   world.RunFor(2h);
+  SetDraining(0);
   const SimulatedFileSystem stale_disk = world.GetHost("node-1-1").file_system.CreateSnapshot();
   nodes[1][0].reset();
   SetServingGroup(1);
@@ -402,7 +403,6 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
     proto::FindStreams request;
     request.set_group_id(configs[1].group_id());
     request.add_stream_ids(std::to_underlying(admission.stream_id));
-    request.set_includes_archive(true);
     headends[1]->rpc_client->Call<proto::StreamPage>("node-1-1:1", request, 1s, done);
   });
   ASSERT_EQ(page.value().records_size(), 1);
@@ -440,7 +440,6 @@ class MissedImportTest : public StreamServiceTest {
       proto::FindStreams request;
       request.set_group_id(configs[1].group_id());
       request.add_stream_ids(std::to_underlying(id));
-      request.set_includes_archive(true);
       headends[1]->rpc_client->Call<proto::StreamPage>("node-1-7:1", request, 1s, done);
     });
     return page.value().records_size() == 1;

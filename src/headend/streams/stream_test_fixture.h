@@ -12,6 +12,7 @@ namespace stripecast {
 
 constexpr SlotIndex kGroupSize = 8;
 constexpr SlotMask kAllSlots = 0xFF;
+constexpr GroupIndex kMaxGroupCount = 6;
 
 // Two groups with one head-end each. The client talks to head-end 1; at first only group 0 serves the title.
 class StreamServiceTest : public testing::Test {
@@ -24,7 +25,7 @@ class StreamServiceTest : public testing::Test {
     version.add_renditions()->set_duration_us(6000'000'000);
     version.mutable_renditions(0)->set_unit_count(3000);
     version.mutable_renditions(0)->set_data_bytes(3000'000'000);
-    for (GroupIndex group = 0; group < configs.size(); ++group) {
+    for (GroupIndex group = 0; group < headends.size(); ++group) {
       headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog, database);
       AddGroup(group);
     }
@@ -49,8 +50,10 @@ class StreamServiceTest : public testing::Test {
   }
 
   void SetServingGroup(int group) {
-    catalog.title.mutable_replicas(group)->set_state(proto::REPLICA_STATE_SERVING);
-    catalog.title.mutable_replicas(1 - group)->set_state(proto::REPLICA_STATE_RETIRING);
+    for (proto::ReplicaRecord& replica : *catalog.title.mutable_replicas()) {
+      replica.set_state(std::cmp_equal(replica.info().group(), group) ? proto::REPLICA_STATE_SERVING
+                                                                      : proto::REPLICA_STATE_RETIRING);
+    }
   }
 
   void SetOwner(GroupIndex group, size_t headend, bool informs_other = true) {
@@ -70,7 +73,14 @@ class StreamServiceTest : public testing::Test {
     database.Commit(transaction).value();
   }
 
+  void SetDraining(GroupIndex group) {
+    configs[group].set_is_draining(true);
+    for (auto& headend : headends) headend->groups[group].config.set_is_draining(true);
+    world.RunFor(2s);
+  }
+
   Result<> PrepareRemoval() {
+    SetDraining(0);
     for (int attempt = 0; attempt < 5 && !headends[0]->check_removal(0); ++attempt) world.RunFor(200ms);
     return headends[0]->check_removal(0);
   }
@@ -152,8 +162,8 @@ class StreamServiceTest : public testing::Test {
   TestCatalog catalog;
   MemoryDatabase database;
   bool can_write_etcd = false;  // Otherwise `database` has no owner's fence, so it refuses hints.
-  std::array<proto::GroupConfig, 2> configs;
-  std::array<std::array<std::optional<TestNode>, kGroupSize>, 2> nodes;
+  std::array<proto::GroupConfig, kMaxGroupCount> configs;
+  std::array<std::array<std::optional<TestNode>, kGroupSize>, kMaxGroupCount> nodes;
   std::array<std::optional<TestHeadend>, 2> headends;
   SimulatedProcess client_process{world, "client"};
   std::unique_ptr<HeadendClient> client =

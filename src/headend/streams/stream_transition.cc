@@ -176,7 +176,7 @@ class GrantDecision {
   Transition Grant(Succession succession) {
     // The write that issued this epoch may have reached too few nodes, so it is repeated.
     if (succession == Succession::kSameTicket && IsTicketCurrent() && !viewer_.is_stopping())
-      return {{kExtend, kStore, kRejectIfRevoked}, std::move(record_)};
+      return {{kExtend, kStore, kRegister}, std::move(record_)};
 
     const bool is_new_viewer = succession == Succession::kNewViewer;
     const bool continues_playback = !is_new_viewer && reservation_action_ != kReadmit;
@@ -198,7 +198,8 @@ class GrantDecision {
       record_.clear_position_version();
       actions_.push_back(kDelayConnection);
     }
-    actions_.insert(actions_.end(), {reservation_action_, kRejectIfRevoked});
+    actions_.push_back(reservation_action_);
+    if (reservation_action_ == kReissue) actions_.push_back(kRegister);
     return {std::move(actions_), std::move(record_), /*may_change_renditions=*/is_new_viewer};
   }
 
@@ -224,10 +225,7 @@ Transition DecideFirstAdmission(const proto::StreamRecord& record, const Operati
 }  // namespace
 
 Result<Transition> DecideTransition(proto::StreamRecord record, const Operation& operation, const OwnerState& owner) {
-  if (operation.has_synchronize()) {
-    MergeStreamRecord(operation.synchronize(), record);
-    record.clear_may_be_stale();
-  } else if (record.ticket().resume_epoch() == 0) {
+  if (record.ticket().resume_epoch() == 0) {
     if (operation.has_admit()) return DecideFirstAdmission(record, operation);
     return MakeUnknownStreamError(StreamId{operation.stream_id()});
   }
@@ -239,8 +237,9 @@ Result<Transition> DecideTransition(proto::StreamRecord record, const Operation&
       return GrantDecision(std::move(record), owner).Resume(operation.resume());
     case Operation::kRenew:
       return GrantDecision(std::move(record), owner).Renew(operation.renew());
-    case Operation::kSynchronize:
-      return Transition{{record.is_revoked() ? kRevoke : kStore}, std::move(record)};
+    case Operation::kReconcile:
+      if (!record.is_revoked()) return Transition{{}, std::move(record)};
+      return Transition{{kRevoke}, std::move(record)};
     case Operation::kLookUp:
       if (operation.look_up().limit_ballot() <= record.limit_ballot() || !IsStreamActive(record))
         return Transition{{}, std::move(record)};

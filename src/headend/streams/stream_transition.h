@@ -19,12 +19,12 @@ enum class StreamAction : uint8_t {
   kCountResume,      // Charges the nodes' handshakes to the group's queue of starts.
   kDelayConnection,  // As kCountResume, and the ticket makes the viewer wait for its turn.
   kStore,            // Writes the record as it is.
-  kRevoke,           // Writes it as revoked, and then ends the reservation.
+  kRevoke,           // Writes it as revoked, in its shard too, and ends the reservation.
   kReissue,          // Writes it with a new epoch, to which the reservation passes.
-  kAdmit,            // Writes it with a new epoch and a reservation on any replica of its title version.
+  kAdmit,            // Writes and registers it with a new epoch and a reservation on any replica of its title version.
   kReadmit,          // As kAdmit, for a stream that has stopped.
   kReplace,          // As kAdmit. Only then does it release a reservation that the new ticket does not use.
-  kRejectIfRevoked,  // Runs kRevoke and kReject if the stream's URL or account was revoked during the write.
+  kRegister,         // Copies it to its account shard. Runs kRevoke and kReject if that has a revocation for it.
   kReject,           // Fails the operation, because the stream's URL or account is revoked.
 };
 
@@ -45,7 +45,7 @@ struct OwnerState {
 };
 
 // `record` is the group's copy, as a quorum has it; its resume epoch is 0 if the stream is unknown. `operation` is
-// neither `reserve` nor `store_revocation`, which read no record. An error changes nothing.
+// not `reserve`, which reads no record. An error changes nothing.
 Result<Transition> DecideTransition(proto::StreamRecord record, const proto::StreamOperation& operation,
                                     const OwnerState& owner);
 

@@ -33,13 +33,13 @@ std::string MakeAdmit(std::string_view viewer, uint32_t rendition = 0) {
 }
 
 std::vector<Case> ListCases() {
-  const Actions same_ticket{kExtend, kStore, kRejectIfRevoked};
-  const Actions same_viewer{kReissue, kRejectIfRevoked};
-  const Actions takeover{kCountResume, kReissue, kRejectIfRevoked};
-  const Actions new_viewer{kDelayConnection, kReissue, kRejectIfRevoked};
-  const Actions readmission{kReadmit, kRejectIfRevoked};
-  const Actions release_first{kRelease, kReadmit, kRejectIfRevoked};
-  const Actions replacement{kReplace, kRejectIfRevoked};
+  const Actions same_ticket{kExtend, kStore, kRegister};
+  const Actions same_viewer{kReissue, kRegister};
+  const Actions takeover{kCountResume, kReissue, kRegister};
+  const Actions new_viewer{kDelayConnection, kReissue, kRegister};
+  const Actions readmission{kReadmit};
+  const Actions release_first{kRelease, kReadmit};
+  const Actions replacement{kReplace};
   const auto fail = [](ErrorCode code) { return std::unexpected(code); };
   const std::string unknown = "ticket { resume_epoch: 0 } viewer_epoch: 0";
   const std::string stopped = "released_epoch: 100 sequence: 4";
@@ -117,8 +117,8 @@ std::vector<Case> ListCases() {
       {"TakeoverForOtherReplicas", "ticket { link_id: 8 } is_paused: true",
        "renew { resume_epoch: 90 scope: REPLICAS }", replacement, "is_paused: true"},
 
-      {"SynchronizeWithoutRevocation", "", "synchronize { ticket { resume_epoch: 100 } }", Actions{kStore}},
-      {"SynchronizeRevocation", "", "synchronize { is_revoked: true }", Actions{kRevoke}},
+      {"ReconcileWithoutRevocation", "", "reconcile {}", Actions{}},
+      {"ReconcileRevokedStream", "is_revoked: true", "reconcile {}", Actions{kRevoke}},
   };
 }
 

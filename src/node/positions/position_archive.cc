@@ -21,16 +21,11 @@ size_t GetIdFilterIndex(StreamId id) {
   return (std::to_underlying(id) >> (64 - kBitCount)) % kIdFilterSize;
 }
 
-std::vector<uint32_t> HashAccounts(const std::vector<EncodedRecord>& records) {
-  std::vector<uint32_t> hashes;
-  for (const EncodedRecord& record : records) {
-    hashes.push_back(HashAccount(record.account));
-    for (const uint64_t link_id : record.link_ids) {
-      if (link_id != 0) hashes.push_back(static_cast<uint32_t>(link_id));
-    }
-  }
-  std::ranges::sort(hashes);
-  return {hashes.begin(), std::unique(hashes.begin(), hashes.end())};
+std::vector<uint32_t> CollectSearchKeys(const std::vector<EncodedRecord>& records) {
+  std::vector<uint32_t> keys;
+  for (const EncodedRecord& record : records) std::ranges::copy(ListSearchKeys(record), std::back_inserter(keys));
+  std::ranges::sort(keys);
+  return {keys.begin(), std::unique(keys.begin(), keys.end())};
 }
 
 std::string GetFilePath(uint32_t file_index) {
@@ -113,13 +108,12 @@ bool PositionArchive::MayHaveRecentRecord(StreamId id) const {
   return HasFile(file) && (filter.empty() || filter[GetIdFilterIndex(id)]);
 }
 
-bool PositionArchive::MayHaveMatch(FileId file, const proto::FindStreams& request) const {
+bool PositionArchive::MayHaveMatch(FileId file, const SearchKeys& search_keys) const {
   if (!HasFile(file)) return false;
-  const auto hashes = account_hashes_.find(std::to_underlying(file));
-  return hashes == account_hashes_.end() ||
-         (!request.account().empty() && std::ranges::binary_search(hashes->second, HashAccount(request.account()))) ||
-         (request.link_id() != 0 &&
-          std::ranges::binary_search(hashes->second, static_cast<uint32_t>(request.link_id())));
+  const auto keys = search_keys_.find(std::to_underlying(file));
+  return keys == search_keys_.end() || std::ranges::any_of(search_keys, [&keys](uint32_t key) {
+           return std::ranges::binary_search(keys->second, key);
+         });
 }
 
 bool PositionArchive::MayHaveUpdateSince(FileId file, WallTime time) const {
@@ -145,7 +139,7 @@ void PositionArchive::StartOperation() {
   if (!stored_files_[file_index]) return loop_.Post(lifetime_.Bind([this] { ContinueOperation({}); }));
   disk_.ReadFile(GetFilePath(file_index), lifetime_.Bind([this, file_index](const Result<Buffer>& file) {
     const auto records = file ? ListEncodedRecords(file->span()) : ForwardError(file);
-    if (records && !account_hashes_.contains(file_index)) IndexFile(file_index, *records);
+    if (records && !search_keys_.contains(file_index)) IndexFile(file_index, *records);
     if (records) operations_.front().stored_bytes = *file;
     if (records) return ContinueOperation(*records);
     spdlog::error("cannot read {}: {}", GetFilePath(file_index), records.error().message);
@@ -166,7 +160,7 @@ void PositionArchive::ContinueOperation(const std::vector<EncodedRecord>& record
 }
 
 void PositionArchive::IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records) {
-  account_hashes_[file_index] = HashAccounts(records);
+  search_keys_[file_index] = CollectSearchKeys(records);
   last_update_times_[file_index] =
       records.empty() ? WallTime() : std::ranges::max(records, {}, &EncodedRecord::update_time).update_time;
   if (file_index >= kRecentFileCount) return;

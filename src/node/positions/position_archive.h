@@ -8,7 +8,7 @@
 
 #include "io/disk/disk.h"
 #include "io/event_loop.h"
-#include "node/positions/position_frame.h"
+#include "node/positions/entry_query.h"
 #include "node/positions/retention_clock.h"
 #include "protocol/stream_record.h"
 
@@ -16,8 +16,8 @@ namespace stripecast {
 
 // The records of idle streams: two hash tables on disk. Each file holds one range of ids, whose high bits are uniformly
 // distributed. The recent files are few, so that each can take new records every minute. The bucket files are many, so
-// that each stays small. Memory is 4 bytes for each account and link in each file. Operations run one at a time, and
-// the queued reads of a file share one disk read. Not thread-safe.
+// that each stays small. Memory is 4 bytes for each account, link and stream of the shards' copies in each file.
+// Operations run one at a time, and the queued reads of a file share one disk read. Not thread-safe.
 class PositionArchive {
  public:
   // Recent files sort before bucket files.
@@ -51,8 +51,8 @@ class PositionArchive {
   [[nodiscard]] uint32_t CountFiles() const { return stored_files_.count(); }
   // Returns false only if no recent file has a record of `id`.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const;
-  // Returns false only if `file` has no record that matches `request`.
-  [[nodiscard]] bool MayHaveMatch(FileId file, const proto::FindStreams& request) const;
+  // Returns false only if `file` has no copy with one of `search_keys`; see ListSearchKeys.
+  [[nodiscard]] bool MayHaveMatch(FileId file, const SearchKeys& search_keys) const;
   // Returns false only if no record of `file` was updated at `time` or later.
   [[nodiscard]] bool MayHaveUpdateSince(FileId file, WallTime time) const;
 
@@ -89,8 +89,8 @@ class PositionArchive {
   std::bitset<kRecentFileCount + kBucketCount> stored_files_;
   // For each recent file, a Bloom filter of its ids with one hash function. It is empty until the file has been read.
   std::array<std::vector<bool>, kRecentFileCount> id_filters_;
-  // The sorted hashes of the accounts and link ids in each file that has been read, by file index.
-  std::map<uint32_t, std::vector<uint32_t>> account_hashes_;
+  // The sorted search keys of each file that has been read, by file index.
+  std::map<uint32_t, std::vector<uint32_t>> search_keys_;
   std::map<uint32_t, WallTime> last_update_times_;  // Of the same files.
   std::list<Operation> operations_;
   Lifetime lifetime_;

@@ -103,8 +103,10 @@ bool VisitFields(std::string_view message, const auto& visit) {
 
 bool DecodeSearchFields(EncodedRecord& record) {
   std::string_view ticket;
+  std::string_view shard_entry;
   const auto copy_record_field = [&](int number, uint64_t integer, std::string_view bytes) {
     if (number == proto::StreamRecord::kTicketFieldNumber) ticket = bytes;
+    if (number == proto::StreamRecord::kShardEntryFieldNumber) shard_entry = bytes;
     if (number == proto::StreamRecord::kUpdateUnixMsFieldNumber)
       record.update_time = WallTime(std::chrono::milliseconds(integer));
   };
@@ -114,7 +116,12 @@ bool DecodeSearchFields(EncodedRecord& record) {
     if (number == proto::Ticket::kLinkIdFieldNumber) record.link_ids[0] = integer;
     if (number == proto::Ticket::kFirstLinkIdFieldNumber) record.link_ids[1] = integer;
   };
-  return VisitFields(record.bytes, copy_record_field) && VisitFields(ticket, copy_ticket_field);
+  const auto copy_entry_field = [&record](int number, uint64_t integer, std::string_view /*bytes*/) {
+    if (number == proto::ShardEntry::kStreamIdFieldNumber) record.copied_stream_id = integer;
+    if (number == proto::ShardEntry::kShardFieldNumber) record.shard = static_cast<uint32_t>(integer);
+  };
+  return VisitFields(record.bytes, copy_record_field) && VisitFields(ticket, copy_ticket_field) &&
+         VisitFields(shard_entry, copy_entry_field);
 }
 
 // An involution that shortens the varint of a `time` near `base`, and keeps 0, which stands for an absent field.
@@ -137,6 +144,8 @@ void ToggleRelativeTimes(proto::StreamRecord& record) {
   record.set_released_epoch(ToggleRelativeTime(record.released_epoch(), epoch));
   record.set_forwarded_epoch(ToggleRelativeTime(record.forwarded_epoch(), epoch));
   record.set_used_epoch(ToggleRelativeTime(record.used_epoch(), epoch));
+  if (record.has_shard_entry())
+    record.mutable_shard_entry()->set_final_epoch(ToggleRelativeTime(record.shard_entry().final_epoch(), epoch));
   if (!record.has_position_version()) return;
   record.mutable_position_version()->set_epoch(ToggleRelativeTime(record.position_version().epoch(), epoch));
 }

@@ -36,6 +36,8 @@ struct EncodedRecord {
   StreamId id{};
   std::string_view account;
   std::array<uint64_t, 2> link_ids{};  // Ticket.link_id and Ticket.first_link_id.
+  uint64_t copied_stream_id = 0;       // ShardEntry.stream_id.
+  uint32_t shard = 0;
   WallTime update_time;
   std::string_view bytes;  // See DecodeRecord.
   bool has_relative_times = false;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/task_completion.h"
+#include "node/positions/shard_access.h"
 #include "protocol/group_config.h"
 #include "rpc/rpc.pb.h"
 
@@ -26,7 +28,6 @@ PositionReplica::PositionReplica(NodeContext context, Membership& membership, co
                                  Callback<StreamId> on_written)
     : context_(context),
       membership_(membership),
-      stamp_(stamp),
       on_written_(std::move(on_written)),
       store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
       claims_(context.runtime.loop, membership, stamp, store_.log()),
@@ -50,6 +51,7 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::ReadStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleRead, this));
   server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
   server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
+  server.AddMethod<proto::AccessShards>(Role::kServer, std::bind_front(&PositionReplica::HandleShardAccess, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
   server.AddMethod<proto::AnnounceLogVersion>(Role::kServer,
                                               std::bind_front(&LogWitness::HandleAnnouncement, &witness_));
@@ -121,22 +123,32 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   if (request.is_catch_up() && !std::ranges::includes(request.import_ids(), import_ids)) {
     max_age = std::max(max_age, kPositionRetention);
   }
-  store_.ScanRecords(request.cursor(), max_age, ReplyWithPage(responder, std::move(additions)));
+  store_.ScanRecords(request.cursor(), max_age, ReplyWithPage(responder, std::move(additions)),
+                     {request.shards().begin(), request.shards().end()});
 }
 
-void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
-  if (!assignment_ || assignment_->first != request.group_id()) {
-    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
-  }
-  if (!CanAnswerReads()) return responder.Fail(MakeCatchUpError());
+Result<proto::StreamPage> PositionReplica::BeginSearch(uint64_t group_id) const {
+  if (!assignment_ || assignment_->first != group_id)
+    return MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group");
+  if (!CanAnswerReads()) return MakeCatchUpError();
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
   // A record without an id stands for all records; see QuorumRead::relies_on_restored_disks.
   if (HasRestoredLog()) additions.add_records()->set_may_be_stale(true);
-  for (const proto::GroupEntry& entry : stamp_.groups()) {
-    if (!entry.is_removed()) additions.add_groups(entry.group());
-  }
-  store_.FindRecords(request, ReplyWithPage(responder, std::move(additions)));
+  return additions;
+}
+
+void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
+  auto additions = BeginSearch(request.group_id());
+  if (!additions) return responder.Fail(ForwardError(additions));
+  store_.FindRecords(request, ReplyWithPage(responder, std::move(*additions)));
+}
+
+void PositionReplica::HandleShardAccess(proto::AccessShards request, const RpcResponder& responder) {
+  auto additions = BeginSearch(request.group_id());
+  if (!additions) return responder.Fail(ForwardError(additions));
+  shard_accesses_.AddTask(ReportCompletion(AccessShards(store_, hints_, std::move(request), std::move(*additions)),
+                                           ReplyWithPage(responder, {})));
 }
 
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
@@ -279,7 +291,7 @@ bool PositionReplica::HasCopiedRecords() const {
 
 bool PositionReplica::CanAnswerReads() const {
   return HasCopiedRecords() &&
-         std::cmp_greater_equal(catch_up_->CountCopiedSources() + 2, membership_.GetGroupConfig().slots_size());
+         GetErasureScheme(membership_.GetGroupConfig()).IsReadableFrom(catch_up_->CountCopiedSources() + 1);
 }
 
 void PositionReplica::SetCatchUpMark(WallTime time) {

@@ -58,6 +58,9 @@ class PositionReplica {
   void HandleRead(const proto::ReadStreams& request, const RpcResponder& responder);
   void HandleScan(const proto::ScanStreams& request, const RpcResponder& responder);
   void HandleFind(const proto::FindStreams& request, const RpcResponder& responder);
+  void HandleShardAccess(proto::AccessShards request, const RpcResponder& responder);
+  // Returns the fields of the response to a search of `group_id` that describe this node.
+  [[nodiscard]] Result<proto::StreamPage> BeginSearch(uint64_t group_id) const;
   void HandleImport(const proto::ImportStreams& request, const RpcResponder& responder);
   void RelayOperation(const proto::StreamOperation& operation, const RpcResponder& responder);
 
@@ -80,7 +83,6 @@ class PositionReplica {
 
   NodeContext context_;
   Membership& membership_;
-  const proto::CatalogStamp& stamp_;
   Callback<StreamId> on_written_;
   LeaseRecall recall_leases_;
   PositionStore store_;
@@ -95,6 +97,7 @@ class PositionReplica {
   std::set<StreamId> confirmed_ids_;  // The records that are current although the node has not caught up.
   std::unique_ptr<Timer> mark_timer_;
   std::map<uint64_t, PositionImporter> imports_;  // By the source's group id.
+  TaskGroup shard_accesses_;
   Lifetime lifetime_;
 };
 

@@ -31,13 +31,30 @@ auto GetRecentFileRange(const PositionLog::EntryMap& entries, uint32_t bucket) {
                                is_last ? entries.end() : entries.lower_bound(PositionArchive::GetFirstId(end_bucket)));
 }
 
-bool MatchesAccountOrLink(const proto::FindStreams& request, std::string_view account,
-                          std::array<uint64_t, 2> link_ids) {
-  const auto& hashes = request.account_hashes();
-  return (!request.account().empty() && account == request.account()) ||
-         (!hashes.empty() && std::ranges::binary_search(hashes, HashAccount(account))) ||
-         (request.link_id() != 0 && std::ranges::count(link_ids, request.link_id()) != 0);
-}
+// The keys that one page of an EntryQuery covers. A cursor is the high 32 bits of a key. The page's sources, memory and
+// files, each offer their matches in ascending order, and the range ends early if one has too many.
+class PageRange {
+ public:
+  static constexpr int kBucketShift = 32 - PositionArchive::kBucketBitCount;
+
+  PageRange(uint32_t begin, uint32_t end_bucket) : begin_(begin), end_(uint64_t{end_bucket} << kBucketShift) {}
+
+  [[nodiscard]] StreamId GetFirstId() const { return StreamId{begin_ << 32}; }
+  [[nodiscard]] uint64_t end() const { return end_; }
+  [[nodiscard]] bool Contains(StreamId id) const { return GetCursor(id) >= begin_ && GetCursor(id) < end_; }
+  void CountMatch(StreamId id) {
+    match_count_ = id <= std::exchange(last_id_, id) ? 1 : match_count_ + 1;
+    if (match_count_ >= kPageRecordCount) end_ = GetCursor(id) + 1;
+  }
+
+ private:
+  static uint64_t GetCursor(StreamId id) { return std::to_underlying(id) >> 32; }
+
+  uint64_t begin_;
+  uint64_t end_;
+  StreamId last_id_{};
+  int match_count_ = 0;
+};
 
 }  // namespace
 
@@ -105,8 +122,18 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
   ReadFiles(std::move(files), is_requested, std::move(page), std::move(add_marks), /*includes_hidden_records=*/true);
 }
 
+bool PositionStore::MayHaveArchivedCopy(const proto::StreamRecord& copy) const {
+  proto::EntryQuery query;
+  query.set_stream_id(copy.shard_entry().stream_id());
+  const SearchKeys keys = ListSearchKeys(query);
+  const uint32_t bucket = PositionArchive::GetBucket(GetStreamId(copy));
+  return archive_.MayHaveMatch(PositionArchive::GetRecentFile(bucket), keys) ||
+         archive_.MayHaveMatch(PositionArchive::GetBucketFile(bucket), keys);
+}
+
 // A cursor is a bucket. The first bucket of a recent file also stands for that file and for its range in memory.
-void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done) {
+void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done,
+                                std::vector<uint32_t> shards) {
   proto::StreamPage page;
   FileSet files;
   const WallTime oldest_time = loop_.GetWallTime() - max_age;
@@ -116,63 +143,87 @@ void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<pr
   for (bool has_bucket = false; cursor < PositionArchive::kBucketCount && !has_bucket; ++cursor) {
     if (cursor % PositionArchive::kBucketsPerRecentFile == 0) {
       if (!files.empty() || page.records_size() >= kPageRecordCount) break;
-      for (const auto& [id, entry] : GetRecentFileRange(log_.entries(), cursor)) *page.add_records() = entry->record;
+      for (const auto& [id, entry] : GetRecentFileRange(log_.entries(), cursor)) {
+        const proto::StreamRecord& record = entry->record;
+        if (shards.empty() ||
+            (record.has_shard_entry() && std::ranges::binary_search(shards, record.shard_entry().shard()))) {
+          *page.add_records() = record;
+        }
+      }
       add_file(PositionArchive::GetRecentFile(cursor));
     }
     has_bucket = max_age >= kMinBucketAge && add_file(PositionArchive::GetBucketFile(cursor));
   }
   page.set_next_cursor(cursor < PositionArchive::kBucketCount ? cursor : 0);
-  const auto is_new = [oldest_time](const EncodedRecord& record) { return record.update_time >= oldest_time; };
-  ReadFiles(std::move(files), is_new, std::move(page), std::move(done));
+  const auto is_selected = [oldest_time, shards = std::move(shards)](const EncodedRecord& record) {
+    return record.update_time >= oldest_time &&
+           (shards.empty() || (record.copied_stream_id != 0 && std::ranges::binary_search(shards, record.shard)));
+  };
+  ReadFiles(std::move(files), is_selected, std::move(page), std::move(done));
 }
 
-// A cursor below kBucketCount is a bucket's range in memory. The following ones are the archive's files.
+// A cursor is a bucket.
 void PositionStore::FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done) {
-  proto::StreamPage page;
   if (!request.stream_ids().empty()) {
     std::vector<StreamId> ids;
     for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
-    if (request.includes_archive()) return ReadRecords(ids, std::move(done));
-    for (const StreamId id : ids) {
-      if (const PositionLog::EntryHandle entry = log_.FindEntry(id)) *page.add_records() = entry->record;
-    }
-    return ReadFiles({}, nullptr, std::move(page), std::move(done));
+    return ReadRecords(ids, std::move(done));
   }
-
-  constexpr uint32_t kFirstFileCursor = PositionArchive::kBucketCount;
-  constexpr uint32_t kFileCount = PositionArchive::kRecentFileCount + PositionArchive::kBucketCount;
-  const uint32_t end_cursor = kFirstFileCursor + (request.includes_archive() ? kFileCount : 0);
-  uint32_t cursor = request.cursor() < kFirstFileCursor ? FindResidentRecords(request, page) : request.cursor();
-  FileSet files;
-  for (; cursor >= kFirstFileCursor && cursor < end_cursor && files.size() < kPageFileCount; ++cursor) {
-    const PositionArchive::FileId file{cursor - kFirstFileCursor};
-    // A record that leaves a recent file during this page must be found in its bucket, whose index may not have it yet.
-    if (file == PositionArchive::GetBucketFile(0) && !files.empty()) break;
-    if (archive_.MayHaveMatch(file, request)) files.insert(file);
-  }
-  page.set_next_cursor(cursor < end_cursor ? cursor : 0);
-  const auto is_match = [shared_request = std::make_shared<proto::FindStreams>(request)](const EncodedRecord& record) {
-    return MatchesAccountOrLink(*shared_request, record.account, record.link_ids);
-  };
-  ReadFiles(std::move(files), is_match, std::move(page), std::move(done), request.includes_hidden_records());
-}
-
-uint32_t PositionStore::FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const {
+  proto::StreamPage page;
   const PositionLog::EntryMap& entries = log_.entries();
   uint32_t bucket = request.cursor();
   for (auto next = entries.lower_bound(PositionArchive::GetFirstId(bucket)); next != entries.end(); ++next) {
     const uint32_t previous_bucket = std::exchange(bucket, PositionArchive::GetBucket(next->first));
-    if (bucket != previous_bucket && page.records_size() >= kPageRecordCount) return bucket;
+    if (bucket != previous_bucket && page.records_size() >= kPageRecordCount) {
+      page.set_next_cursor(bucket);
+      break;
+    }
     const proto::StreamRecord& record = next->second->record;
-    const proto::Ticket& ticket = record.ticket();
-    if (MatchesAccountOrLink(request, ticket.account(), {ticket.link_id(), ticket.first_link_id()}) ||
-        (request.matches_revocations() && IsLinkRevocation(record)) ||
+    if ((request.matches_revocations() && IsLinkRevocation(record)) ||
         (request.matches_reservations() && IsReserved(record)) ||
         (request.matches_limited_reservations() && record.viewer().max_streams() != 0 && IsReserved(record))) {
       *page.add_records() = record;
     }
   }
-  return PositionArchive::kBucketCount;
+  ReadFiles({}, nullptr, std::move(page), std::move(done));
+}
+
+void PositionStore::FindEntries(const proto::EntryQuery& query, uint32_t cursor, Completion<proto::StreamPage> done) {
+  const uint32_t query_end = query.has_bucket() ? query.bucket() + 1 : PositionArchive::kBucketCount;
+  const uint32_t begin = std::max(cursor, query.bucket() << PageRange::kBucketShift);
+  uint32_t end_bucket = query_end;
+  FileSet files;
+  if (query.includes_archive()) {
+    // A page has one recent file, whose read is queued at once. A record that is missing from its bucket's index now
+    // cannot leave that file before the read.
+    const SearchKeys keys = ListSearchKeys(query);
+    const auto add_file = [&](PositionArchive::FileId file) {
+      if (archive_.MayHaveMatch(file, keys)) files.insert(file);
+    };
+    end_bucket = begin >> PageRange::kBucketShift;
+    add_file(PositionArchive::GetRecentFile(end_bucket));
+    do {
+      add_file(PositionArchive::GetBucketFile(end_bucket++));
+    } while (end_bucket < query_end && end_bucket % PositionArchive::kBucketsPerRecentFile != 0 &&
+             files.size() < kPageFileCount);
+  }
+  const auto range = std::make_shared<PageRange>(begin, end_bucket);
+  const auto is_match = [range, query](const EncodedRecord& record) {
+    if (!range->Contains(record.id) || !MatchesQuery(record, query)) return false;
+    range->CountMatch(record.id);
+    return true;
+  };
+  proto::StreamPage page;
+  const PositionLog::EntryMap& entries = log_.entries();
+  for (auto next = entries.lower_bound(range->GetFirstId()); next != entries.end() && range->Contains(next->first);
+       ++next) {
+    if (is_match(GetSearchFields(next->second->record))) *page.add_records() = next->second->record;
+  }
+  auto set_cursor = [range, query_end, done = std::move(done)](Result<proto::StreamPage> found) mutable {
+    if (found && range->end() >> PageRange::kBucketShift < query_end) found->set_next_cursor(range->end());
+    done(std::move(found));
+  };
+  ReadFiles(std::move(files), is_match, std::move(page), std::move(set_cursor), /*includes_hidden_records=*/true);
 }
 
 void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> done) {
@@ -202,7 +253,8 @@ void PositionStore::StoreImportedRecords(const proto::StreamPage& page, Completi
     const uint32_t bucket = PositionArchive::GetBucket(id);
     const bool is_recent = GetAge(record) < kMinBucketAge;
     const bool fits_log = is_disk_full_ && (is_recent || log_.entries().size() < kPageRecordCount);
-    if (log_.entries().contains(id) || IsLinkRevocation(record) || fits_log || (is_recent && !IsIdle(record))) {
+    if (log_.entries().contains(id) || IsLinkRevocation(record) || record.has_shard_map() || fits_log ||
+        (is_recent && !IsIdle(record))) {
       log_.MergeRecord(record);
     } else {
       const auto file = is_recent ? PositionArchive::GetRecentFile(bucket) : PositionArchive::GetBucketFile(bucket);
@@ -231,7 +283,9 @@ bool PositionStore::IsReserved(const proto::StreamRecord& record) const {
 }
 
 bool PositionStore::IsIdle(const proto::StreamRecord& record) {
+  if (record.has_shard_map()) return false;
   if (IsLinkRevocation(record)) return HasExpired(record);
+  if (IsShardCopy(record)) return GetAge(record) >= (IsFinalCopy(record) ? kEndedResidency : kReservationResidency);
   if (IsReserved(record)) return GetAge(record) >= kReservationResidency;
   return GetAge(record) >= (record.is_revoked() ? kRevokedResidency : kEndedResidency);
 }

@@ -34,11 +34,16 @@ class PositionStore {
                    bool marks_hidden_records = false);
   // Returns true if the archive may have later state of `id` than a record in memory.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
-  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
-  void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
-  // Returns the page of matching records at request.cursor(). A page reads a bounded number of files. A stream may have
-  // several, which the caller merges.
+  // Returns false only if the archive has no record with the key of the shard's `copy`.
+  [[nodiscard]] bool MayHaveArchivedCopy(const proto::StreamRecord& copy) const;
+  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted. `shards` is
+  // ScanStreams.shards.
+  void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done,
+                   std::vector<uint32_t> shards = {});
+  // Both return the page of matching records at the cursor. A page reads a bounded number of files and records. A
+  // stream may have several, which the caller merges.
   void FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done);
+  void FindEntries(const proto::EntryQuery& query, uint32_t cursor, Completion<proto::StreamPage> done);
   // Merges a page of another node. It is durable after `done` and a sync of the log.
   void ImportRecords(const proto::StreamPage& page, Completion<> done);
 
@@ -53,8 +58,6 @@ class PositionStore {
   // Returns true if `record` may leave memory.
   [[nodiscard]] bool IsIdle(const proto::StreamRecord& record);
 
-  // Adds the matches in memory from request.cursor() on to `page`. Returns the next cursor.
-  uint32_t FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const;
   // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it. It omits
   // hidden records, unless `includes_hidden_records` is set, which returns them with may_be_stale.
   void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,

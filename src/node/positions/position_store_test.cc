@@ -378,25 +378,61 @@ TEST_F(PositionStoreTest, AFullDiskServesReadsScansAndRepeatedImportsOfFilesWith
 }
 
 TEST_F(PositionStoreTest, ASearchOfManyFilesTakesSeveralPagesAndMissesNothing) {
+  const auto make_copy = [this](uint64_t index) {
+    proto::StreamRecord copy = MakeRecord(MakeId(index), 7);
+    copy.mutable_shard_entry()->set_stream_id(index + 1);
+    copy.mutable_shard_entry()->set_final_epoch(copy.ticket().resume_epoch());
+    return copy;
+  };
   proto::StreamPage archived;
-  for (uint64_t index = 0; index < 300; ++index) *archived.add_records() = MakeRecord(MakeId(index), 7);
+  for (uint64_t index = 0; index < 300; ++index) *archived.add_records() = make_copy(index);
   process->loop().ShiftWallClock(2h);
   ASSERT_TRUE(ImportPage(archived));
-  for (uint64_t index = 300; index < 3000; ++index) WriteRecord(MakeId(index), 7);
+  for (uint64_t index = 300; index < 3000; ++index) store->log().MergeRecord(make_copy(index));
 
-  proto::FindStreams request;
-  request.set_account(archived.records(0).ticket().account());
-  request.set_includes_archive(true);
+  proto::EntryQuery query;
+  query.set_account(archived.records(0).ticket().account());
+  query.set_includes_archive(true);
+  uint32_t cursor = 0;
   std::set<StreamId> ids;
   for (bool has_more = true; has_more; world.RunFor(20s)) {
     const TimePoint start_time = process->loop().Now();
-    const auto page = world.Await<proto::StreamPage>([&](auto done) { store->FindRecords(request, done); }).value();
+    const auto page =
+        world.Await<proto::StreamPage>([&](auto done) { store->FindEntries(query, cursor, done); }).value();
     EXPECT_LT(process->loop().Now() - start_time, 50 * process->host().max_disk_latency);
     for (const auto& record : page.records()) ids.insert(GetStreamId(record));
-    request.set_cursor(page.next_cursor());
+    cursor = page.next_cursor();
     has_more = page.next_cursor() != 0;
   }
   EXPECT_EQ(ids.size(), 3000);
+}
+
+TEST_F(PositionStoreTest, AnAccountWithManyCopiesInOneFileTakesSeveralPagesAndMissesNothing) {
+  constexpr uint64_t kCopyCount = 7000;
+  proto::StreamPage archived;
+  for (uint64_t index = 0; index < kCopyCount; ++index) {
+    proto::StreamRecord copy = MakeRecord(StreamId{uint64_t{5} << 52 | MixHash(0, index) >> 12}, 7);
+    copy.mutable_shard_entry()->set_stream_id(index + 1);
+    if (index % 2 == 0) store->log().MergeRecord(copy);
+    if (index % 2 == 1) *archived.add_records() = copy;
+  }
+  process->loop().ShiftWallClock(2h);
+  ASSERT_TRUE(ImportPage(archived));
+
+  proto::EntryQuery query;
+  query.set_account(archived.records(0).ticket().account());
+  query.set_bucket(5);
+  query.set_includes_archive(true);
+  std::set<StreamId> ids;
+  uint32_t cursor = 0;
+  do {
+    const auto page =
+        world.Await<proto::StreamPage>([&](auto done) { store->FindEntries(query, cursor, done); }).value();
+    EXPECT_LT(page.records_size(), 2100);
+    for (const auto& record : page.records()) ids.insert(GetStreamId(record));
+    cursor = page.next_cursor();
+  } while (cursor != 0);
+  EXPECT_EQ(ids.size(), kCopyCount);
 }
 
 TEST_F(PositionStoreTest, ImportsEndedStreamsIntoMemoryOnlyOnAFullDisk) {

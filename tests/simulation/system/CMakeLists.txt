@@ -11,9 +11,12 @@ add_test(NAME rollback_simulation COMMAND stripecast-simulate --rollbacks --seed
                                           --count $<IF:$<CONFIG:Release>,100,10>)
 add_test(NAME disk_simulation COMMAND stripecast-simulate --disks --seed $<IF:$<CONFIG:Release>,1,1001>
                                       --count $<IF:$<CONFIG:Release>,100,10>)
+add_test(NAME shard_simulation COMMAND stripecast-simulate --shards --seed $<IF:$<CONFIG:Release>,1,1001>
+                                       --count $<IF:$<CONFIG:Release>,50,5>)
+set(simulations system_simulation rollback_simulation disk_simulation shard_simulation)
 if(CMAKE_BUILD_TYPE STREQUAL Release)
-  set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES RUN_SERIAL ON)
+  set_tests_properties(${simulations} PROPERTIES RUN_SERIAL ON)
 else()
   # Their slowest seeds leave most cores idle, so these start first and run beside the unit tests.
-  set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES PROCESSORS 8 COST 1000)
+  set_tests_properties(${simulations} PROPERTIES PROCESSORS 8 COST 1000)
 endif()

@@ -9,6 +9,7 @@
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/rollback_simulation.h"
+#include "tests/simulation/system/shard_simulation.h"
 #include "tests/simulation/system/simulation_log.h"
 #include "tests/simulation/system/viewer_workload.h"
 
@@ -72,6 +73,7 @@ Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_coun
     if (workload == Workload::kPlayback) RunPhases(world, viewer_count);
     if (workload == Workload::kRollback) RunRollbackPhases(world);
     if (workload == Workload::kDisks) RunDiskPhases(world);
+    if (workload == Workload::kShards) RunShardPhases(world);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

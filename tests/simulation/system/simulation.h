@@ -8,6 +8,7 @@ enum class Workload : uint8_t {
   kPlayback,  // Viewers, under faults of every kind.
   kRollback,  // Changes of titles and groups, under wipes and restores of etcd.
   kDisks,     // Rebuilds and repairs, under faults of one disk at a time.
+  kShards,    // Accounts, under moves of their shards and outages of whole groups.
 };
 
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first

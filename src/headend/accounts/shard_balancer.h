@@ -1,0 +1,44 @@
+#pragma once
+
+#include "headend/accounts/shard_client.h"
+
+namespace stripecast {
+
+// Changes the shard map to follow added, draining and abandoned groups. Each owned group has one, and only that of the
+// lowest group acts. It stores each map there first, under its owner's fence, which orders the maps without etcd.
+//
+// A move has two maps. The first adds the next members, and requests then need a quorum of both sets. Once each group's
+// ShardMover has finished, the second drops the previous members. A move needs every group, and is never cancelled.
+// The first move of a cluster, and one after a loss of shards, also rebuilds the entries. Not thread-safe.
+class ShardBalancer {
+ public:
+  // `shards` and `quorum` must outlive this object.
+  ShardBalancer(StreamContext context, ShardClient& shards, PositionQuorum& quorum)
+      : context_(context), shards_(shards), quorum_(quorum) {}
+
+  // Succeeds if the shards no longer need the group. The error has kPositionCopyPhrase while a move makes progress.
+  [[nodiscard]] Result<> CheckRemoval() const;
+
+ private:
+  [[nodiscard]] bool IsLeader() const;
+  [[nodiscard]] bool IsSettled() const { return shards_.IsBalanced() && shards_.table() == published_table_; }
+  // Fails unless this head-end knows every group, and all are available.
+  [[nodiscard]] Result<> CheckGroups() const;
+  Task<> FollowGroups();
+  Task<> BalanceShards();
+  // Gives every group the revocations that have no shard. Revokes all links if others were lost under `map`.
+  Task<> SpreadGlobalRevocations(const ShardTable* table);
+  [[nodiscard]] proto::ShardMap MakeSuccessor(proto::ShardMap map) const;
+  // Stores `map` in this group, and then in all others.
+  Task<> PublishMap(proto::ShardMap map);
+  Task<> AccessAllGroups(proto::AccessShards request);
+  Task<> WaitForMovers(uint64_t version);
+
+  StreamContext context_;
+  ShardClient& shards_;
+  PositionQuorum& quorum_;
+  std::shared_ptr<const ShardTable> published_table_;
+  Task<> task_ = FollowGroups();
+};
+
+}  // namespace stripecast

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "headend/accounts/shard_client.h"
+
+namespace stripecast {
+
+// One owned group's part in a move of account shards (see ShardBalancer).
+//
+// It stores the move's map on each node before it scans that node, so the scan has every record that was acknowledged
+// under the previous map. It copies the records to the shards' next holders, and then stores a mark. During a rebuild,
+// it also makes entries from the group's stream records. A new owner starts again, which is harmless.
+// Not thread-safe.
+class ShardMover {
+ public:
+  // `shards` must outlive this object.
+  ShardMover(StreamContext context, ShardClient& shards, GroupIndex group)
+      : context_(context), shards_(shards), group_(group) {}
+
+ private:
+  using RecordsByGroup = std::map<GroupIndex, StreamRecordMap>;
+
+  Task<> FollowMaps();
+  Task<> MoveShards(const ShardTable& table);
+  // Returns the slots whose nodes have stored the map.
+  Task<std::vector<SlotIndex>> FenceNodes(const ShardTable& table);
+  Task<> CopyRecords(const ShardTable& table, proto::ScanStreams request);
+  // Adds what the merged `record` of this group contributes to the next holders. Returns the number of copies.
+  size_t RouteRecord(const ShardTable& table, proto::StreamRecord record, RecordsByGroup& batches) const;
+  Task<> SendRecords(const ShardTable& table, RecordsByGroup batches);
+  // Sends the group's revocations to their shards' other holders, which may have been restored from a backup.
+  Task<> SpreadRevocations();
+  [[nodiscard]] const GroupView& GetGroup() const { return *context_.cluster.FindGroup(group_); }
+
+  StreamContext context_;
+  ShardClient& shards_;
+  GroupIndex group_;
+  Task<> moves_ = FollowMaps();
+  Task<> spread_ = SpreadRevocations();
+};
+
+// Returns whether `group` has finished its part of the move with `version`, or of a later one.
+Task<bool> HasFinishedMove(StreamContext context, ShardClient& shards, GroupIndex group, uint64_t version);
+
+}  // namespace stripecast

@@ -1,0 +1,299 @@
+#include "headend/accounts/account_test_fixture.h"
+#include "headend/accounts/shard_entry.h"
+#include "headend/accounts/shard_table.h"
+#include "rpc/rpc.pb.h"
+
+namespace stripecast {
+namespace {
+
+// Three groups, so each holds every shard. Group 0 serves the title.
+class ShardTest : public AccountTest {
+ protected:
+  void SetUp() override {
+    AccountTest::SetUp();
+    catalog.title.mutable_versions(0)->mutable_renditions(0)->set_data_bytes(30'000'000);
+    FormGroup(2);
+  }
+
+  void FormGroup(GroupIndex group, bool informs_other = true) {
+    AddGroup(group);
+    catalog.title.mutable_replicas(static_cast<int>(group))->set_state(proto::REPLICA_STATE_RETIRING);
+    SetOwner(group, 0, informs_other);
+    world.RunFor(2s);
+  }
+  // Pauses or continues the nodes of `group`, and shows that in the head-ends' views.
+  void SetGroupDown(GroupIndex group, bool is_down) {
+    SetGroupPaused(group, is_down);
+    for (auto& headend : headends) headend->groups.at(group).unreachable_slots = is_down ? kAllSlots : 0;
+  }
+  Result<Admission> AdmitForAccount(const std::string& account, const std::string& idempotency_key = "") {
+    const AdmissionRequest request{.title = "film", .account = account, .idempotency_key = idempotency_key};
+    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
+  }
+  // Returns a stream whose copy is final.
+  Admission WatchAndStop(const std::string& account, Duration position) {
+    const Admission admission = AdmitForAccount(account).value();
+    ReportPosition(admission, {.media_time = position, .is_closed = true});
+    world.RunFor(1500ms);
+    return admission;
+  }
+  Json ListPositions(const std::string& account = "customer") {
+    return SendRequest({.target = fmt::format("/v1/accounts/{}/positions", account)}).value().at("streams");
+  }
+  Result<Json> ResumeAtStalePosition(const Admission& admission) {
+    return SendRequest({"POST",
+                        fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
+                        {{"allow_stale_position", true}}});
+  }
+  void ExpectPosition(const std::string& account, Duration position, bool is_stale = false) {
+    const Json streams = ListPositions(account);
+    ASSERT_EQ(streams.size(), 1) << account;
+    EXPECT_EQ(streams[0].at("position_s"), ToSeconds(position)) << account;
+    EXPECT_EQ(streams[0].at("is_stale"), is_stale) << account;
+  }
+};
+
+TEST(ShardTableTest, AnAddedGroupTakesAnEvenShareAndNoOtherCopyMoves) {
+  proto::ShardMap map;
+  for (GroupIndex group = 0; group < 125; ++group) {
+    if (group < 124) map.add_groups(group);
+    map.add_next_groups(group);
+  }
+  const ShardTable table(map);
+  size_t moved_count = 0;
+  for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
+    const HolderList holders = table.ListHolders(shard);
+    ASSERT_TRUE(holders.size() == 3 || (holders.size() == 4 && holders.back() == 124));
+    moved_count += table.ListMoveTargets(holders.front(), shard).size();
+  }
+  EXPECT_NEAR(moved_count, 3.0 * kShardCount / 125, 30);
+}
+
+TEST_F(ShardTest, AnAccountItsLinksAndItsStreamsShareOneShard) {
+  const std::set<ShardIndex> expected{GetAccountShard("customer")};
+  EXPECT_EQ(ListShards(ReadTicket(AdmitWithLink(SignLink()).value())), expected);
+  EXPECT_EQ(ListShards(ReadTicket(AdmitForAccount("customer", "order-1").value())), expected);
+}
+
+TEST_F(ShardTest, TheLossOfAnyGroupFailsNoStartListingOrRevocationElsewhere) {
+  for (const int lost_group : {0, 1, 2}) {
+    SetServingGroup((lost_group + 1) % 3);
+    SetGroupDown(lost_group, true);
+    for (int index = 0; index < 6; ++index) {
+      const std::string account = fmt::format("customer-{}-{}", lost_group, index);
+      const Admission keyed = AdmitForAccount(account, "order-1").value();
+      ReportPosition(keyed, {.media_time = 40s});
+      EXPECT_EQ(AdmitForAccount(account, "order-1").value().stream_id, keyed.stream_id);
+      ExpectPosition(account, 40s);
+      ASSERT_TRUE(SendRequest({"DELETE", fmt::format("/v1/accounts/{}/streams", account)}));
+      EXPECT_FALSE(AttachViewer(keyed));
+    }
+    SetGroupDown(lost_group, false);
+    world.RunFor(5s);
+  }
+}
+
+TEST_F(ShardTest, AKeyKeepsItsStreamWhicheverGroupCoordinatesIt) {
+  FormGroup(3);
+  SetServingGroup(3);
+  for (int index = 0; index < 4; ++index) {
+    const std::string key = fmt::format("order-{}", index);
+    const Admission first = AdmitStream(key).value();
+    for (const GroupIndex lost_group : {0, 1, 2}) {
+      SetGroupDown(lost_group, true);
+      const Admission repeated = AdmitStream(key).value();
+      EXPECT_EQ(repeated.stream_id, first.stream_id);
+      EXPECT_EQ(repeated.start_time, first.start_time);
+      SetGroupDown(lost_group, false);
+      world.RunFor(3s);
+    }
+    EXPECT_EQ(CountReservations(0, 3), index + 1);
+  }
+}
+
+TEST_F(ShardTest, AStoppedStreamResumesExactlyWithoutItsGroupWhichThenFollowsIt) {
+  const Admission admission = WatchAndStop("customer", 90s);
+  world.RunFor(3min);  // The copy is archived.
+  SetServingGroup(1);
+  SetGroupDown(0, true);
+  ExpectPosition("customer", 90s);
+  const Admission resumed = ResumeStream(admission).value();
+  EXPECT_EQ(resumed.start_time, 90s);
+  ReportPosition(resumed, {.media_time = 30s, .is_closed = true});
+  SetGroupDown(0, false);
+  world.RunFor(3s);
+  EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 30s);
+}
+
+TEST_F(ShardTest, AnActiveStreamResumesWithoutItsGroupOnlyOnRequestAndItsViewerStaysFenced) {
+  const Admission admission = AdmitForAccount("customer").value();
+  AttachAndReport(admission, {});
+  ReportPosition(admission, {.media_time = 60s});
+  world.RunFor(32s);
+  ReportPosition(admission, {.media_time = 70s});
+  SetServingGroup(1);
+  SetGroupDown(0, true);
+  ExpectPosition("customer", 60s, /*is_stale=*/true);
+  const ApiRequest resume{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id))};
+  EXPECT_EQ(SendRequest(resume).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(ResumeAtStalePosition(admission).value().at("start_s"), 60);
+  world.RunFor(5min);
+  SetGroupDown(0, false);
+  world.RunFor(3s);
+  EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
+TEST_F(ShardTest, AResumeEndsTheFinalityOfACopy) {
+  const Admission admission = WatchAndStop("customer", 90s);
+  ReportPosition(ResumeStream(admission).value(), {.media_time = 10s});
+  SetServingGroup(1);
+  SetGroupDown(0, true);
+  ExpectPosition("customer", 90s, /*is_stale=*/true);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ShardTest, AStaleEntryIsNotHiddenByAnEarlierStreamOfItsTitle) {
+  WatchAndStop("customer", 90s);
+  const Admission later = AdmitForAccount("customer").value();
+  ReportPosition(later, {.media_time = 10s});
+  SetGroupDown(0, true);
+  EXPECT_EQ(FindListedPosition(), FormatId(later.stream_id));
+}
+
+TEST_F(ShardTest, ARevokedStreamDoesNotResumeWithoutItsGroup) {
+  const Admission by_id = AdmitForAccount("other").value();
+  const Admission by_account = WatchAndStop("customer", 90s);
+  ASSERT_TRUE(world.Await([&](auto done) { api.RevokeStream(by_id.stream_id, done); }));
+  SetServingGroup(1);
+  SetGroupDown(0, true);
+  ASSERT_TRUE(RevokeAccount());
+  for (const Admission& admission : {by_id, by_account})
+    EXPECT_EQ(ResumeAtStalePosition(admission).error().code, ErrorCode::kPermissionDenied);
+  SetGroupDown(0, false);
+  EXPECT_EQ(ResumeStream(by_account).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ShardTest, ARevocationFailsForAViewerInAnUnavailableGroupAndEndsItWhenThatReturns) {
+  const Admission admission = StartViewer(0);
+  SetGroupDown(0, true);
+  EXPECT_EQ(RevokeAccount().error().code, ErrorCode::kUnavailable);
+  world.RunFor(10min);
+  SetGroupDown(0, false);
+  world.RunFor(3s);
+  EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ShardTest, AnAbandonedGroupLosesOnlyThePositionsOfItsActiveStreams) {
+  const Admission stopped = WatchAndStop("stopped", 90s);
+  const Admission active = AdmitForAccount("active").value();
+  SetServingGroup(1);
+  RemoveGroup(0);
+  world.RunFor(3s);
+  ExpectPosition("active", 0s, /*is_stale=*/true);
+  EXPECT_EQ(ResumeStream(stopped).value().start_time, 90s);
+  EXPECT_EQ(ResumeStream(active).error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(ResumeAtStalePosition(active));
+}
+
+TEST_F(ShardTest, TheLossOfAShardsQuorumRevokesAllLinksAndRebuildsTheEntries) {
+  FormGroup(3);
+  const proto::LinkClaims link = SignLink();
+  for (int index = 0; index < 12; ++index) WatchAndStop(fmt::format("customer-{}", index), 90s);
+  for (const GroupIndex group : {1, 2, 3}) RemoveGroup(group);
+  world.RunFor(5s);
+  for (int index = 0; index < 12; ++index) ExpectPosition(fmt::format("customer-{}", index), 90s);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(CheckLink(SignLink()), ErrorCode{});
+}
+
+TEST_F(ShardTest, PositionsAndRevocationsFollowTheShardsToAnEntirelyNewSetOfGroups) {
+  const proto::LinkClaims link = SignLink();
+  ASSERT_TRUE(RevokeLink(link));
+  for (int index = 0; index < 8; ++index) WatchAndStop(fmt::format("old-{}", index), 90s);
+  world.RunFor(6h);  // Those copies are in bucket files.
+  for (int index = 0; index < 8; ++index) WatchAndStop(fmt::format("new-{}", index), 50s);
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+  for (const GroupIndex group : {0, 1, 2}) SetDraining(group);
+  for (const GroupIndex group : {0, 1, 2, 3}) SetGroupDown(group, true);
+  for (int index = 0; index < 8; ++index) {
+    ExpectPosition(fmt::format("old-{}", index), 90s);
+    ExpectPosition(fmt::format("new-{}", index), 50s);
+  }
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ShardTest, NoStartIsLostDuringAMove) {
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+  for (const GroupIndex group : {0, 1, 2}) {
+    for (auto& headend : headends) headend->groups[group].config.set_is_draining(true);
+  }
+  std::vector<std::string> accounts;
+  for (const TimePoint end = client_process.loop().Now() + 1s; client_process.loop().Now() < end; world.RunFor(40ms))
+    ASSERT_TRUE(AdmitForAccount(accounts.emplace_back(fmt::format("customer-{}", accounts.size()))));
+  for (const GroupIndex group : {1, 2, 3}) SetGroupDown(group, true);
+  for (const std::string& account : accounts) ExpectPosition(account, 0s);
+}
+
+TEST_F(ShardTest, OneOfTwoRemainingGroupsHasTheRevocationsThatItMissedAsOneOfThree) {
+  const proto::LinkClaims link = SignLink();
+  for (auto& node : nodes[1]) node.reset();
+  ASSERT_TRUE(RevokeLink(link));
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[1][slot].emplace(world, keys, configs[1], slot);
+  SetDraining(2);
+  SetGroupDown(0, true);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ShardTest, AHeadendThatLacksTheShardsGroupsNeitherListsNorAcknowledges) {
+  WatchAndStop("customer", 90s);
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group, /*informs_other=*/false);
+  SetOwner(1, 0, /*informs_other=*/false);
+  for (const GroupIndex group : {0, 1, 2}) headends[0]->groups[group].config.set_is_draining(true);
+  world.RunFor(5s);
+  EXPECT_EQ(RevokeAccount().error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(SendRequest({.target = "/v1/accounts/customer/positions"}).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ShardTest, ARemovalWaitsForTheShards) {
+  WatchAndStop("customer", 90s);
+  SetServingGroup(1);
+  SetGroupDown(2, true);
+  EXPECT_FALSE(PrepareRemoval());
+  SetGroupDown(2, false);
+  EXPECT_TRUE(PrepareRemoval());
+}
+
+TEST_F(ShardTest, ARevertOfOneGroupToSnapshotsUndoesNoStopAndNoRevocation) {
+  const proto::LinkClaims link = SignLink();
+  const Admission admission = WatchAndStop("customer", 90s);
+  std::map<SlotIndex, SimulatedFileSystem> snapshots;
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot)
+    snapshots[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
+  ReportPosition(ResumeStream(admission).value(), {.media_time = 20s, .is_closed = true});
+  ASSERT_TRUE(RevokeLink(link));
+  world.RunFor(2s);
+  RestartNodes(kAllSlots, [&snapshots](SlotIndex slot) { return snapshots[slot]; });
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 20s);
+}
+
+TEST_F(ShardTest, TheLimitOfALinkCountsItsActiveStreamsInAllGroups) {
+  const proto::LinkClaims link = SignLink();
+  const ApiRequest request{"POST",
+                           "/v1/streams",
+                           {{"title", "film"},
+                            {"account", "customer"},
+                            {"link_id", FormatId(LinkId{link.link_id()})},
+                            {"max_link_streams", 2}}};
+  const Json first = SendRequest(request).value();
+  SetServingGroup(1);
+  ASSERT_TRUE(SendRequest(request));
+  EXPECT_EQ(SendRequest(request).error().code, ErrorCode::kResourceExhausted);
+  ReportPosition({.ticket = first.at("ticket")}, {.is_closed = true});
+  EXPECT_TRUE(SendRequest(request));
+}
+
+}  // namespace
+}  // namespace stripecast

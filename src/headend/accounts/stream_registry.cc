@@ -1,0 +1,216 @@
+#include "headend/accounts/stream_registry.h"
+
+#include "headend/accounts/account_streams.h"
+#include "headend/accounts/shard_entry.h"
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+namespace {
+
+using enum ShardConsistency;
+
+constexpr Duration kFlushDelay = 500ms;
+// Bounds the queue while a shard is unavailable. A listing repairs a copy that has not become final.
+constexpr Duration kMaxQueueAge = 5min;
+constexpr Duration kReconciliationRetryDelay = 1s;
+constexpr Duration kMaxReconciliationRetryDelay = 8s;
+
+// Each shard gets all ids, since a revocation that has no shard is in all of them.
+void AddRevocationIds(const proto::Ticket& ticket, std::map<ShardIndex, proto::AccessShards>& requests) {
+  const std::vector<StreamId> ids = ListRevocationIds(ticket);
+  for (const ShardIndex shard : ListShards(ticket)) {
+    proto::AccessShards& request = requests[shard];
+    for (const StreamId id : ids) {
+      if (std::ranges::count(request.resident_ids(), std::to_underlying(id)) == 0)
+        request.add_resident_ids(std::to_underlying(id));
+    }
+  }
+}
+
+}  // namespace
+
+StreamRegistry::StreamRegistry(StreamContext context, ShardClient& shards, StreamRouter& router)
+    : context_(context), shards_(shards), router_(router), flush_timer_(context.loop.CreateTimer([this] {
+        tasks_.AddTask(WriteCopies(std::exchange(queued_entries_, {})));
+      })) {}
+
+Task<ShardRead> StreamRegistry::AccessShards(std::map<ShardIndex, proto::AccessShards> requests,
+                                             ShardConsistency consistency) {
+  std::vector<Task<ShardRead>> calls;
+  for (auto& [shard, request] : requests) calls.push_back(shards_.AccessShard(shard, std::move(request), consistency));
+  ShardRead result;
+  for (const Task<ShardRead>& call : calls) {
+    auto read = co_await call;
+    for (const auto& [key, record] : result.records) MergeStreamRecord(record, read->records[key]);
+    result.records = std::move(read->records);
+    if (read->consistency >= result.consistency) continue;
+    result.consistency = read->consistency;
+    result.cause = std::move(read->cause);
+  }
+  co_return result;
+}
+
+Task<ShardRead> StreamRegistry::ReadRevocations(const std::vector<proto::Ticket>& tickets) {
+  std::map<ShardIndex, proto::AccessShards> requests;
+  for (proto::Ticket ticket : tickets) {
+    ticket.clear_stream_id();
+    AddRevocationIds(ticket, requests);
+  }
+  return AccessShards(std::move(requests), kRevocations);
+}
+
+Task<StreamRegistry::StreamCopy> StreamRegistry::ReadStream(proto::Ticket ticket, uint64_t link_id,
+                                                            ShardConsistency consistency) {
+  const StreamId id{ticket.stream_id()};
+  std::map<ShardIndex, proto::AccessShards> requests;
+  AddRevocationIds(ticket, requests);
+  if (link_id != 0 && link_id != ticket.link_id()) {
+    ticket.set_link_id(link_id);
+    AddRevocationIds(ticket, requests);
+  }
+  if (id != StreamId{}) *requests[GetStreamShard(id)].mutable_query() = MakeStreamQuery(ticket);
+  const auto read = co_await AccessShards(std::move(requests), consistency);
+  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+  StreamCopy copy{.completeness = read->CheckConsistency(consistency)};
+  copy.revocations.AddRecords(read->records);
+  // An idempotency key's stream of an earlier release has a home group in its id.
+  for (auto& [found_id, record] : RestoreStreamRecords(read->records)) {
+    if (found_id == id || (!GetHomeGroup(id) && !copy.record.has_ticket())) copy.record = std::move(record);
+  }
+  co_return copy;
+}
+
+Task<StreamRegistry::StreamCopy> StreamRegistry::FindStream(StreamId id, uint64_t link_id,
+                                                            ShardConsistency consistency) {
+  proto::AccessShards request;
+  request.mutable_query()->set_stream_id(std::to_underlying(id));
+  request.mutable_query()->set_includes_archive(true);
+  const auto read = co_await shards_.AccessShard(GetStreamShard(id), std::move(request), consistency);
+  StreamRecordMap records = RestoreStreamRecords(read->records);
+  if (records.contains(id)) co_return co_await ReadStream(records[id].ticket(), link_id, consistency);
+  co_return StreamCopy{.completeness = read->CheckConsistency(consistency)};
+}
+
+Task<StreamRegistry::Registration> StreamRegistry::RegisterStream(proto::StreamRecord record) {
+  const proto::Ticket& ticket = record.ticket();
+  const bool is_limited = record.viewer().max_streams() != 0 && IsStreamActive(record);
+  std::map<ShardIndex, proto::AccessShards> requests;
+  AddRevocationIds(ticket, requests);
+  for (auto& [shard, request] : requests) {
+    *request.add_records() = MakeShardEntry(record, shard);
+    request.set_durability(proto::AccessShards::SYNCED);
+  }
+  if (is_limited) *requests[GetAccountShard(ticket.account())].mutable_query() = MakeAccountQuery(ticket.account());
+  const auto read = co_await AccessShards(std::move(requests), kAvailable);
+  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+
+  // The answers have the copies as they were before the write.
+  StreamRecordMap copies = RestoreStreamRecords(read->records);
+  proto::StreamRecord& stored = copies[GetStreamId(record)];
+  RevocationSet revocations;
+  revocations.AddRecords(read->records);
+  Registration registration{.is_revoked = stored.is_revoked() || revocations.CoversTicket(ticket)};
+  if (stored.ticket().resume_epoch() > ticket.resume_epoch()) {
+    registration.later_copy = stored;
+  } else if (stored.is_pointer() && stored.ticket().group() != ticket.group()) {
+    QueueReconciliation(stored);
+  }
+  stored = record;
+  RecordList streams;
+  for (auto& [id, copy] : copies) streams.push_back(std::move(copy));
+  registration.may_exceed_limit = is_limited && (read->consistency < kAllWrites || MayExceedLimit(streams));
+  co_return registration;
+}
+
+void StreamRegistry::QueueCopy(const proto::StreamRecord& record) {
+  for (const ShardIndex shard : ListShards(record.ticket())) {
+    const proto::StreamRecord entry = MakeShardEntry(record, shard, /*is_final=*/!IsStreamActive(record));
+    MergeStreamRecord(entry, queued_entries_[GetStreamId(entry)]);
+  }
+  if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kFlushDelay);
+}
+
+Task<> StreamRegistry::WriteCopies(StreamRecordMap entries) {
+  const auto written = co_await shards_.WriteRecords(entries, proto::AccessShards::DEFERRED);
+  RevocationSet revocations;
+  revocations.AddRecords(written->records);
+  for (const auto& [key, entry] : entries) {
+    if (IsFinalCopy(entry)) {
+      if (written->GetConsistency(context_.cluster, entry.shard_entry().shard()) >= kAvailable ||
+          context_.loop.GetWallTime() - GetUpdateTime(entry) > kMaxQueueAge) {
+        continue;
+      }
+      MergeStreamRecord(entry, queued_entries_[key]);
+      if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kFlushDelay);
+      continue;
+    }
+    const auto stored = written->records.find(key);
+    const bool is_superseded =
+        stored != written->records.end() &&
+        (stored->second.is_revoked() || (stored->second.ticket().resume_epoch() > entry.ticket().resume_epoch() &&
+                                         stored->second.ticket().group() != entry.ticket().group()));
+    if (is_superseded || revocations.CoversTicket(entry.ticket())) QueueReconciliation(RestoreStreamRecord(entry));
+  }
+  co_return {};
+}
+
+Task<proto::StreamRecord> StreamRegistry::ReconcileStream(const proto::StreamRecord& copy,
+                                                          const proto::StreamRecord& revocation) {
+  const GroupIndex group = copy.ticket().group();
+  if (!context_.cluster.IsGroupRemoved(group) && !IsGroupAvailable(context_.cluster, group)) {
+    co_return MakeError(ErrorCode::kUnavailable, "stream {} is in group {}, which is unavailable",
+                        FormatId(GetStreamId(copy)), group);
+  }
+  proto::StreamOperation operation;
+  operation.set_stream_id(copy.ticket().stream_id());
+  *operation.mutable_reconcile() = revocation;
+  co_return co_await router_.SendOperation(group, std::move(operation));
+}
+
+void StreamRegistry::QueueReconciliation(const proto::StreamRecord& copy, const proto::StreamRecord& revocation) {
+  tasks_.AddTask(RetryReconciliation(copy, revocation));
+}
+
+// After an outage of kCopyInterval, all of a group's streams are due to be copied.
+Task<> StreamRegistry::RetryReconciliation(proto::StreamRecord copy, proto::StreamRecord revocation) {
+  const TimePoint deadline = context_.loop.Now() + kCopyInterval + kMaxReconciliationRetryDelay;
+  for (Duration delay = kReconciliationRetryDelay; context_.loop.Now() < deadline;) {
+    const bool is_sent = IsGroupAvailable(context_.cluster, copy.ticket().group());
+    const auto reconciled = co_await ReconcileStream(copy, revocation);
+    if (reconciled || reconciled.error().code == ErrorCode::kNotFound) break;
+    co_await SleepFor(context_.loop, delay);
+    if (is_sent) delay = std::min(2 * delay, kMaxReconciliationRetryDelay);
+  }
+  co_return {};
+}
+
+Task<proto::StreamRecord> StreamRegistry::SendOperation(StreamId id, proto::StreamOperation operation) {
+  const auto group = co_await ChooseCoordinator(id);
+  if (!group) co_return ForwardError(group);
+  operation.set_stream_id(std::to_underlying(id));
+  co_return co_await router_.SendOperation(*group, std::move(operation));
+}
+
+Task<> StreamRegistry::ConfirmShardsAreBuilt() {
+  co_await shards_.WaitForMap(kAllWrites);
+  if (shards_.table() != nullptr && !shards_.table()->map().is_rebuilding()) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "the account shards are being built, which needs every group; retry");
+}
+
+Task<GroupIndex> StreamRegistry::ChooseCoordinator(StreamId id) {
+  const ClusterView& cluster = context_.cluster;
+  const std::optional<GroupIndex> home_group = GetHomeGroup(id);
+  if (home_group) {
+    const GroupView* view = IsGroupKnown(cluster, *home_group) ? ResolveGroup(cluster, *home_group) : nullptr;
+    if (view == nullptr || IsGroupAvailable(cluster, view->config.group())) co_return *home_group;
+  }
+  co_await shards_.WaitForMap(kAvailable);
+  if (shards_.table() != nullptr) {
+    const HolderList holders = shards_.table()->ChooseQuorum(cluster, GetStreamShard(id));
+    if (!holders.empty()) co_return holders.front();
+  }
+  if (home_group) co_return *home_group;
+  co_return MakeError(ErrorCode::kUnavailable, "no group of the account shard of stream {} is available", FormatId(id));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "headend/accounts/revocation_set.h"
+#include "headend/accounts/shard_client.h"
+#include "headend/streams/stream_router.h"
+
+namespace stripecast {
+
+// Keeps the copies of streams in their account shards, and reads them.
+//
+// Every grant is registered before it is answered, so a shard names the group of each stream's latest ticket, and a
+// final copy is the stream's exact state. A registration and a revocation each write and then read, so one of two
+// concurrent ones sees the other. Not thread-safe.
+class StreamRegistry {
+ public:
+  // What its shards know about one stream.
+  struct StreamCopy {
+    proto::StreamRecord record;  // See RestoreStreamRecord. Empty if there is none.
+    RevocationSet revocations;
+    Result<> completeness;  // Fails unless the answers have the requested consistency.
+  };
+
+  struct Registration {
+    bool is_revoked = false;
+    std::optional<proto::StreamRecord> later_copy;  // A concurrent grant has superseded this one.
+    bool may_exceed_limit = false;                  // The account may have more active streams than a max_streams.
+  };
+
+  // `shards` and `router` must outlive this object.
+  StreamRegistry(StreamContext context, ShardClient& shards, StreamRouter& router);
+
+  // Reads the revocations that may cover `tickets`. Never fails.
+  Task<ShardRead> ReadRevocations(const std::vector<proto::Ticket>& tickets);
+  // Reads the copy of the stream with the id and account of `ticket`, and the revocations that may cover `ticket` or
+  // `link_id`. With a stream id of 0, it reads only the latter. Fails if the answers lack even kAvailable.
+  Task<StreamCopy> ReadStream(proto::Ticket ticket, uint64_t link_id, ShardConsistency consistency);
+  // As ReadStream, for a stream whose account is unknown.
+  Task<StreamCopy> FindStream(StreamId id, uint64_t link_id, ShardConsistency consistency);
+
+  // Stores the copy of `record` on its shards' disks.
+  Task<Registration> RegisterStream(proto::StreamRecord record);
+  // Stores it within a second, in one batch with others, and reconciles the stream if its shard contradicts it.
+  // `record` is from the stream's group, and the copy is final unless it has a reservation.
+  void QueueCopy(const proto::StreamRecord& record);
+
+  // Sends StreamOperation.reconcile to the group of `copy`.
+  Task<proto::StreamRecord> ReconcileStream(const proto::StreamRecord& copy, const proto::StreamRecord& revocation);
+  // Repeats that until it succeeds, or the group's own periodic copy would have the same effect.
+  void QueueReconciliation(const proto::StreamRecord& copy, const proto::StreamRecord& revocation = {});
+
+  // Sends `operation` to the home group of `id` if that is available, and otherwise to the first available holder of
+  // its shard. Any group can perform it, and that choice only serializes concurrent ones.
+  Task<proto::StreamRecord> SendOperation(StreamId id, proto::StreamOperation operation);
+  // Fails while the shards may lack the streams that preceded them.
+  Task<> ConfirmShardsAreBuilt();
+
+ private:
+  Task<GroupIndex> ChooseCoordinator(StreamId id);
+  Task<ShardRead> AccessShards(std::map<ShardIndex, proto::AccessShards> requests, ShardConsistency consistency);
+  Task<> WriteCopies(StreamRecordMap entries);
+  Task<> RetryReconciliation(proto::StreamRecord copy, proto::StreamRecord revocation);
+
+  StreamContext context_;
+  ShardClient& shards_;
+  StreamRouter& router_;
+  StreamRecordMap queued_entries_;
+  std::unique_ptr<Timer> flush_timer_;
+  TaskGroup tasks_;
+};
+
+// The owner of a group copies each of its active streams this often.
+constexpr Duration kCopyInterval = 30s;
+
+}  // namespace stripecast
