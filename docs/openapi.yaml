@@ -166,6 +166,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     get:
       summary: Look up a stream's position and state
+      parameters: [{name: allow_stale_position, in: query, description: As for a resume., schema: {type: boolean}}]
       security: [{backend: []}]
       responses:
         "200": {$ref: "#/components/responses/Stream"}
@@ -202,6 +203,10 @@ paths:
                 max_streams: {type: integer, description: "As for an admission. Without it, the stream keeps its limit."}
                 age_ms: {type: integer, description: As for an admission.}
                 audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
+                max_link_streams: {type: integer, description: As for an admission.}
+                allow_stale_position:
+                  type: boolean
+                  description: If the exact position is only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older.
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -688,6 +693,7 @@ components:
             properties:
               id: {type: string, description: A hash of the account or the link id}
               revocation_unix_ms: {type: integer}
+              shard: {type: [integer, "null"], description: "Its account shard. Without one, it is stored in every group."}
     Rendition:
       type: object
       properties:
@@ -910,6 +916,8 @@ components:
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
         link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. A time in another unit gets 400. Fails with 403 if its account was revoked since.}
         age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start.", maximum: 3600000}
+        max_link_streams: {type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
+        allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}
         admission_id:
           type: string
           description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one.
@@ -988,6 +996,7 @@ components:
         state: {enum: [playing, paused, stopped, revoked], description: The first two have a reservation.}
         viewer_epoch: {type: integer, description: Rises with each new viewer of the stream.}
         resume_epoch: {type: integer, format: int64, description: That of the stream's latest ticket.}
+        is_stale: {type: boolean, description: "The stream's group is unavailable or abandoned, so the other fields may be about 30 s older than its own."}
         update_unix_s: {type: integer}
     ClusterStatus:
       type: object

@@ -68,6 +68,7 @@ def test_stored_cluster_opens(
     if expected.account:
         positions = cluster.run_json("accounts", "positions", expected.account)
         assert [stream["stream_id"] for stream in positions] == [expected.stream_id]
+        assert not positions[0]["is_stale"]
     if expected.revoked_link_id:
         assert cluster.request("POST", "/v1/url-checks", {"link_id": expected.revoked_link_id}).status == 403
         assert cluster.request("POST", "/v1/url-checks", {"link_id": "0123456789abcdef"}).status == 200

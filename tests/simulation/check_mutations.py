@@ -25,8 +25,9 @@ class Mutation:
     path: str
     pattern: str
     replacement: str
-    needs_rollbacks: bool = False  # Both select the simulator's workload.
+    needs_rollbacks: bool = False  # These three select the simulator's workload.
     needs_disk_faults: bool = False
+    needs_shard_faults: bool = False
     # The path, pattern and replacement of each further edit that the bug consists of.
     other_edits: tuple[tuple[str, str, str], ...] = ()
 
@@ -43,7 +44,8 @@ class Mutation:
         return sources
 
     def list_workload_flags(self) -> tuple[str, ...]:
-        return ("--rollbacks",) * self.needs_rollbacks + ("--disks",) * self.needs_disk_faults
+        flags = {"--rollbacks": self.needs_rollbacks, "--disks": self.needs_disk_faults, "--shards": self.needs_shard_faults}
+        return tuple(flag for flag, is_set in flags.items() if is_set)
 
 
 MUTATIONS = [
@@ -159,12 +161,20 @@ MUTATIONS = [
         needs_rollbacks=True,
     ),
     Mutation(
-        "stream ids derived from the current replica",
-        "Admission",
-        "src/headend/catalog/title_record.cc",
-        r"if \(title\.has_home_group\(\)\) return title\.home_group\(\);",
+        "one holder of a shard counts as a quorum",
+        "Access|Position|Admission",
+        "src/headend/accounts/shard_table.cc",
+        r"kHolderQuorum = 2;",
+        "kHolderQuorum = 1;",
+        needs_shard_faults=True,
+    ),
+    Mutation(
+        "a move of shards ends before their records are copied",
+        "Access|Position|Admission",
+        "src/headend/accounts/shard_balancer.cc",
+        r"result = co_await WaitForMovers\(map\.version\(\)\);",
         "",
-        needs_rollbacks=True,
+        needs_shard_faults=True,
     ),
 ]
 

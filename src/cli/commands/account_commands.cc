@@ -13,8 +13,8 @@ void PrintStreams(CommandContext& context, const std::string& method, const std:
   const Json streams = context.OpenSession(Role::kBackend).CallApi({.method = method, .target = target}).at("streams");
   Table table = {{"STREAM", "STATE", "POSITION", "TITLE"}};
   for (const Json& stream : streams) {
-    table.push_back(
-        {stream.at("stream_id"), stream.at("state"), FormatDuration(stream.at("position_s")), stream.at("title")});
+    const std::string position = FormatDuration(stream.at("position_s")) + (stream.at("is_stale") ? " (stale)" : "");
+    table.push_back({stream.at("stream_id"), stream.at("state"), position, stream.at("title")});
   }
   context.PrintResult(streams, FormatTable(std::move(table)));
 }

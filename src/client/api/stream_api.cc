@@ -52,6 +52,11 @@ void RequestGrant(HeadendClient& client, ApiRequest request, Callback<AdmissionR
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
+void RequestInfo(HeadendClient& client, StreamId id, bool allows_stale_position, Completion<proto::StreamInfo> done) {
+  const std::string target = GetStreamPath(id) + (allows_stale_position ? "?allow_stale_position=true" : "");
+  CallApi(client, {.target = target, .attempt_timeout = kResumeAttemptTimeout}, std::move(done));
+}
+
 // Sends a resume or a renewal that is conditional on an epoch of the stream, which its success raises. However long a
 // paused head-end or the network delays an attempt, it can thus neither evict a later viewer nor undo a later stop.
 // Only a caller that is still waiting looks up the current epochs after a conflict, and tries again.
@@ -65,7 +70,8 @@ void RequestConditionally(HeadendClient& client, StreamId id, ApiRequest request
       if (!is_resume) result.error().code = ErrorCode::kUnavailable;
       return done(std::move(result));
     }
-    StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
+    const bool allows_stale_position = request.body.value("allow_stale_position", false);
+    RequestInfo(client, id, allows_stale_position, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
       request.body[is_resume ? "viewer_epoch" : "stopped_epoch"] =
           is_resume ? info->viewer_epoch() : info->resume_epoch();
@@ -78,6 +84,7 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
   return {.target = GetStreamPath(id) + "/resume",
           .body = {{"viewer_epoch", viewer_epoch},
                    {"age_ms", 0},
+                   {"allow_stale_position", adaptivity.allows_stale_position},
                    {"audio", adaptivity.audio},
                    {"is_adaptive", adaptivity.is_adaptive},
                    {"delivery", adaptivity.is_direct ? "direct" : "push"},
@@ -103,6 +110,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_link_id(request.link_id);
   message.set_link_signed_unix_ms(request.link_signed_unix_ms);
   message.set_admission_id(client_.GenerateRequestId());
+  message.set_allow_stale_position(request.adaptivity.allows_stale_position);
   message.set_max_streams(request.max_streams);
   message.set_idempotency_key(request.idempotency_key);
   message.set_audio(request.adaptivity.audio);
@@ -167,7 +175,7 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
-  CallApi(client_, {.target = GetStreamPath(id), .attempt_timeout = kResumeAttemptTimeout}, std::move(done));
+  RequestInfo(client_, id, /*allows_stale_position=*/false, std::move(done));
 }
 
 void StreamApi::RevokeStream(StreamId id, Completion<> done) {

@@ -22,6 +22,7 @@ struct Adaptivity {
   bool needs_any_two_renditions = false;
   bool is_direct = false;  // Requests the delivery DIRECT. The grant's ticket states whether it has that.
   std::string audio;       // For a viewer that is not adaptive.
+  bool allows_stale_position = false;  // See proto::ResumeRequest.
 };
 
 struct AdmissionRequest {

@@ -40,10 +40,8 @@ class ShardTest : public AccountTest {
   Json ListPositions(const std::string& account = "customer") {
     return SendRequest({.target = fmt::format("/v1/accounts/{}/positions", account)}).value().at("streams");
   }
-  Result<Json> ResumeAtStalePosition(const Admission& admission) {
-    return SendRequest({"POST",
-                        fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
-                        {{"allow_stale_position", true}}});
+  Result<Admission> ResumeAtStalePosition(const Admission& admission) {
+    return world.Await<Admission>([&](auto done) { api.ResumeStreamAs(admission.stream_id, {.allows_stale_position = true}, done); });
   }
   void ExpectPosition(const std::string& account, Duration position, bool is_stale = false) {
     const Json streams = ListPositions(account);
@@ -137,7 +135,7 @@ TEST_F(ShardTest, AnActiveStreamResumesWithoutItsGroupOnlyOnRequestAndItsViewerS
   ExpectPosition("customer", 60s, /*is_stale=*/true);
   const ApiRequest resume{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id))};
   EXPECT_EQ(SendRequest(resume).error().code, ErrorCode::kUnavailable);
-  EXPECT_EQ(ResumeAtStalePosition(admission).value().at("start_s"), 60);
+  EXPECT_EQ(ResumeAtStalePosition(admission).value().start_time, 60s);
   world.RunFor(5min);
   SetGroupDown(0, false);
   world.RunFor(3s);
@@ -152,6 +150,9 @@ TEST_F(ShardTest, AResumeEndsTheFinalityOfACopy) {
   SetGroupDown(0, true);
   ExpectPosition("customer", 90s, /*is_stale=*/true);
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+  const std::string path = fmt::format("/v1/streams/{}?allow_stale_position=true", FormatId(admission.stream_id));
+  EXPECT_EQ(SendRequest({.target = path}).value().at("is_stale"), true);
+  EXPECT_EQ(ResumeAtStalePosition(admission).value().start_time, 90s);
 }
 
 TEST_F(ShardTest, AStaleEntryIsNotHiddenByAnEarlierStreamOfItsTitle) {

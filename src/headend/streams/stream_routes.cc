@@ -238,7 +238,7 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
                   &StreamRoutes::ResumeStream, GetCounter(metrics_, "resumes_total", "Resume requests granted."));
   add_grant_route({"/v1/streams/{stream_id}/renew", ListFieldNames(proto::RenewRequest())}, &StreamRoutes::RenewStream,
                   GetCounter(metrics_, "ticket_renewals_total", "Tickets renewed."));
-  headend.api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend,
+  headend.api.AddRoute("GET", {"/v1/streams/{stream_id}", {}, {"allow_stale_position"}}, Role::kBackend,
                        [this](const ApiCall& call) { calls_.AddTask(ReplyWithInfo(call, LookUpStream(call))); });
   headend.api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend,
                        [this](const ApiCall& call) { calls_.AddTask(ReplyWithInfo(call, RevokeStream(call))); });
@@ -360,6 +360,7 @@ Task<proto::StreamRecord> StreamRoutes::RenewStream(ApiCall call) {
 Task<proto::StreamRecord> StreamRoutes::LookUpStream(ApiCall call) {
   Operation operation;
   operation.mutable_look_up();
+  operation.set_allows_stale_position(call.GetParameter("allow_stale_position") == "true");
   auto record = co_await SendForPath(call, operation);
   if (!record) co_return record;
   // The answer has the title's name, so it fails while that may be missing from the catalog.
