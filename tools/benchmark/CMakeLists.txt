@@ -1,3 +1,4 @@
+add_subdirectory(accounts)
 add_subdirectory(admission)
 add_subdirectory(tracks)
 add_subdirectory(transport)

@@ -1,0 +1,4 @@
+add_executable(accounts-archive archive_main.cc)
+target_link_libraries(accounts-archive PRIVATE stripecast_daemon stripecast_headend_streams stripecast_node_positions)
+add_executable(accounts-client client_main.cc)
+target_link_libraries(accounts-client PRIVATE stripecast_daemon stripecast_client_api)
