@@ -44,7 +44,11 @@ class Mutation:
         return sources
 
     def list_workload_flags(self) -> tuple[str, ...]:
-        flags = {"--rollbacks": self.needs_rollbacks, "--disks": self.needs_disk_faults, "--shards": self.needs_shard_faults}
+        flags = {
+            "--rollbacks": self.needs_rollbacks,
+            "--disks": self.needs_disk_faults,
+            "--shards": self.needs_shard_faults,
+        }
         return tuple(flag for flag, is_set in flags.items() if is_set)
 
 

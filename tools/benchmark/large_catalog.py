@@ -25,7 +25,7 @@ from urllib.parse import urlsplit
 from tests.support.etcd_faults import wipe_etcd
 from tests.support.local_cluster import LocalCluster
 from tests.support.programs import run_program
-from tools.benchmark.stand_ins import read_usage, start_groups
+from tools.benchmark.stand_ins import StandIns, read_usage
 
 MAX_RESTORE_S = 120
 TRACK_BITRATES_MBIT = {"video": [4, 2.5, 1.5, 0.8, 0.4, 0.2], "audio": [0.128]}
@@ -249,7 +249,7 @@ def main() -> None:
         cluster = LocalCluster(Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory))))
         stack.callback(cluster.down)
         cluster.up(headends=3, spares=0, gateways=0)
-        start_groups(cluster, arguments.groups, stack)
+        StandIns(cluster, stack).add_groups(arguments.groups)
         benchmark = CatalogBenchmark(cluster, arguments.titles)
         benchmark.publish_titles()
         benchmark.measure_listings()

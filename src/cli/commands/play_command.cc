@@ -35,8 +35,8 @@ class PlayCommand {
     app.add_option("--max-streams", request_.max_streams, "Revoke the account's oldest streams beyond this number")
         ->needs(account);
     auto* resume = app.add_option("--resume", resumed_stream_id_, "Continue a stream at its stored position")
-        ->type_name("STREAM_ID")
-        ->excludes(title, start, rendition, account);
+                       ->type_name("STREAM_ID")
+                       ->excludes(title, start, rendition, account);
     app.add_flag("--allow-stale-position", request_.adaptivity.allows_stale_position,
                  "Accept an earlier position if the stream's group is unavailable")
         ->needs(resume);

@@ -88,7 +88,7 @@ TEST_F(HeadendClientTest, RepeatsAnUnansweredResumeOnAnotherHeadendAndAcceptsEit
     headend->api.AddRoute("POST",
                           {"/v1/streams/{id}/resume",
                            {"client_id", "sequence", "viewer_epoch", "is_adaptive", "delivery", "has_separate_audio",
-                            "needs_any_two_renditions", "age_ms", "audio"}},
+                            "needs_any_two_renditions", "age_ms", "audio", "allow_stale_position"}},
                           Role::kIngest, [headend](const ApiCall& call) { headend->calls.push_back(call); });
   }
   std::optional<AdmissionResult> result;

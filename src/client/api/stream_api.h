@@ -20,8 +20,8 @@ struct Adaptivity {
   bool is_adaptive = false;
   bool has_separate_audio = false;
   bool needs_any_two_renditions = false;
-  bool is_direct = false;  // Requests the delivery DIRECT. The grant's ticket states whether it has that.
-  std::string audio;       // For a viewer that is not adaptive.
+  bool is_direct = false;              // Requests the delivery DIRECT. The grant's ticket states whether it has that.
+  std::string audio;                   // For a viewer that is not adaptive.
   bool allows_stale_position = false;  // See proto::ResumeRequest.
 };
 

@@ -62,11 +62,20 @@ Result<Json> AccountRoutes::DescribeStreams(const Result<RecordList>& records) c
   return MakeResponse(std::move(response));
 }
 
+Result<Json> AccountRoutes::DescribeList(const Result<RecordList>& records) const {
+  if (!records) return ForwardError(records);
+  for (const proto::StreamRecord& record : *records) {
+    const auto title = context_.catalog.LookUpTitle(TitleId{record.ticket().title_id()});
+    if (!title && title.error().code != ErrorCode::kNotFound) return ForwardError(title);
+  }
+  return DescribeStreams(records);
+}
+
 Task<Json> AccountRoutes::ListStreams(ApiCall call) {
   const auto account = ParseAccount(call);
   if (!account) co_return ForwardError(account);
   const auto records = co_await directory_.ListActiveStreams(*account);
-  co_return DescribeStreams(records);
+  co_return DescribeList(records);
 }
 
 Task<Json> AccountRoutes::ListPositions(ApiCall call) {
@@ -77,11 +86,13 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   const auto find_title = [this](const auto& record) {
     return context_.catalog.FindById(TitleId{record.ticket().title_id()});
   };
-  const auto is_newer_than_catalog = [&](const proto::StreamRecord& record) {
+  const auto may_be_missing_from_catalog = [&](const proto::StreamRecord& record) {
     const proto::TitleRecord* title = find_title(record);
-    return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() > title->last_version());
+    if (HasCurrentVersion(title)) return false;
+    return title == nullptr || record.ticket().title_version() > title->last_version() ||
+           !context_.catalog.CheckComplete();
   };
-  if (std::ranges::any_of(*records, is_newer_than_catalog)) {
+  if (std::ranges::any_of(*records, may_be_missing_from_catalog)) {
     const Result<> confirmed = co_await router_.ConfirmCatalog();
     if (!confirmed) co_return ForwardError(confirmed);
   }
@@ -97,7 +108,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     latest_records.push_back(std::move(record));
   }
   records = co_await directory_.ApplyRevocations(std::move(latest_records));
-  co_return DescribeStreams(records);
+  co_return DescribeList(records);
 }
 
 Task<Json> AccountRoutes::GetRevocationTime(ApiCall call) {

@@ -20,6 +20,8 @@ class AccountRoutes {
   Task<Json> SignLink(ApiCall call);
   Task<Json> CheckLink(ApiCall call);
   [[nodiscard]] Result<Json> DescribeStreams(const Result<RecordList>& records) const;
+  // Also fails if a title may be missing from the catalog, as after a loss of etcd during the request.
+  [[nodiscard]] Result<Json> DescribeList(const Result<RecordList>& records) const;
 
   StreamContext context_;
   const KeyRing& keys_;

@@ -41,7 +41,8 @@ class ShardTest : public AccountTest {
     return SendRequest({.target = fmt::format("/v1/accounts/{}/positions", account)}).value().at("streams");
   }
   Result<Admission> ResumeAtStalePosition(const Admission& admission) {
-    return world.Await<Admission>([&](auto done) { api.ResumeStreamAs(admission.stream_id, {.allows_stale_position = true}, done); });
+    return world.Await<Admission>(
+        [&](auto done) { api.ResumeStreamAs(admission.stream_id, {.allows_stale_position = true}, done); });
   }
   void ExpectPosition(const std::string& account, Duration position, bool is_stale = false) {
     const Json streams = ListPositions(account);

@@ -127,7 +127,8 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
     record.set_forwarded_epoch(std::max(record.forwarded_epoch(), record.ticket().resume_epoch()));
     record.clear_ticket();
   }
-  const bool is_exact = IsElsewhere(record) || IsPositionLost(context_.cluster, record) ? is_final : !stored->may_be_stale();
+  const bool is_exact =
+      IsElsewhere(record) || IsPositionLost(context_.cluster, record) ? is_final : !stored->may_be_stale();
   record.set_may_be_stale(operation.has_look_up() && !is_exact);
   ReleaseIfGroupIsRemoved(context_.cluster, record);
   co_return stream;

@@ -136,7 +136,7 @@ Task<> AccountWorkload::ListPositions(Account& account) {
         violation_ = fmt::format("Access: stream {} is not listed as revoked", stream.id);
     }
     if (!stream.id.empty() && !has_title)
-      violation_ = fmt::format("Position: a listing omits the title of stream {}", stream.id);
+      violation_ = fmt::format("Position: a listing omits the title of stream {}: {}", stream.id, response->dump());
   }
   co_return {};
 }

@@ -1,8 +1,8 @@
 """Measures starts through signed URLs and lists of positions, on real head-ends, gateways and etcd.
 
-Three groups are real nodes with their full share of the accounts. The others are stand-ins with the real position store,
-and the full archive files of the accounts that the clients use. One start in 40 passes a gateway to a real group; for the
-others, the clients make a gateway's calls. Each phase prints one line of JSON.
+Three groups are real nodes with their full share of the accounts. The others are stand-ins with the real position
+store, and the full archive files of the accounts that the clients use. One start in 40 passes a gateway to a real
+group; for the others, the clients make a gateway's calls. Each phase prints one line of JSON.
 
 Usage, from the repository root. The network namespace keeps other traffic out of the packet counts:
 unshare -n sh -c 'ip link set lo up; python3 -m tools.benchmark.accounts /dev/shm'

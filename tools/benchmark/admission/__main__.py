@@ -11,20 +11,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
 
 from tests.support.local_cluster import LocalCluster
 from tests.support.programs import run_program
-from tools.benchmark.stand_ins import read_usage, start_groups
+from tools.benchmark.stand_ins import StandIns, publish_titles, read_usage
 
-RENDITION: dict[str, object] = {
-    **dict.fromkeys(["manifest_sha256", "sha256", "source_sha256"], "0" * 64),
-    "duration_us": 6_000_000_000,
-    "unit_count": 3000,
-    "data_bytes": 3_000_000_000,
-    "parity_bytes": 430_000_000,
-    "max_unit_length": 1_000_000,
-}
+BITS_PER_SECOND = 4_000_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,23 +31,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--accounts", action=argparse.BooleanOptionalAction, default=True, help="one for each stream")
     parser.add_argument("--max-streams", type=int, default=0, help="each account's limit; 0 for none")
     return parser.parse_args()
-
-
-def publish_titles(cluster: LocalCluster, title_count: int) -> None:
-    token = cluster.issue_token("ingest")
-
-    def post_request(path: str, body: object) -> Any:
-        response = cluster.request("POST", path, body, token=token)
-        assert response.status == 200, response.body
-        return response.json
-
-    def publish_title(index: int) -> None:
-        path = f"/v1/titles/title-{index}/ingests"
-        request = {"rendition_count": 1, "estimated_bytes": RENDITION["data_bytes"], "excluded_groups": [0]}
-        post_request(f"{path}/{post_request(path, request)['ingest_id']}/publish", {"renditions": [RENDITION]})
-
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(publish_title, range(title_count)))
 
 
 def measure_requests(cluster: LocalCluster, node_pids: list[int], arguments: argparse.Namespace) -> dict[str, float]:
@@ -95,9 +70,10 @@ def main() -> None:
         cluster = LocalCluster(Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory))))
         cluster.up({"headend.catalog.mirrors": "off"}, headends=arguments.headends, spares=0, gateways=0)
         stack.callback(cluster.down)
-        node_pids = start_groups(cluster, arguments.groups, stack)
-        publish_titles(cluster, arguments.titles)
-        report = measure_requests(cluster, node_pids, arguments)
+        stand_ins = StandIns(cluster, stack)
+        stand_ins.add_groups(arguments.groups)
+        publish_titles(cluster, arguments.titles, BITS_PER_SECOND, real_group_count=1)
+        report = measure_requests(cluster, [process.pid for process in stand_ins.processes], arguments)
         print(json.dumps({name: round(value, 2) for name, value in report.items()}))
 
 

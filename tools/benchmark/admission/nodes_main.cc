@@ -19,18 +19,16 @@
 namespace stripecast {
 namespace {
 
-constexpr const char* kAnyPort = "127.0.0.1:0";
-
 // The stand-ins of one group share its markers if they run in one process.
 using MarkerLogs = std::map<GroupIndex, MarkerLog>;
 
 class StandInNode {
  public:
-  StandInNode(SystemRuntime& system, const KeyRing& keys, NodeOptions options, MarkerLogs& marker_logs)
+  StandInNode(SystemRuntime& system, const KeyRing& keys, NodeOptions options, MarkerLogs& marker_logs, int port)
       : options_(std::move(options)),
         marker_logs_(marker_logs),
         disk_(GetValueOrThrow(system.OpenDisk(options_.data_directory + "/" + options_.name))),
-        server_(GetValueOrThrow(RpcServer::Listen(system.GetRuntime(), kAnyPort, keys))),
+        server_(GetValueOrThrow(RpcServer::Listen(system.GetRuntime(), fmt::format("127.0.0.1:{}", port), keys))),
         client_(RpcClient::Create(system.GetRuntime(), [&keys] { return IssueToken(keys, Role::kServer); })),
         context_{system.GetRuntime(), *disk_, options_, keys, *server_, *client_} {
     Membership::Open(
@@ -111,12 +109,14 @@ int RunNodes(int argc, char** argv) {
   NodeOptions options{.link_mbit = 5000};
   std::string key_file;
   int first_index = 0;
+  int first_port = 0;
   int node_count = 0;
   CLI::App app("Runs stand-in storage nodes for benchmarks.");
   app.add_option("--key-file", key_file)->required();
   app.add_option("--headend", options.headends)->required();
   app.add_option("--data-directory", options.data_directory)->required();
   app.add_option("--first-index", first_index)->required();
+  app.add_option("--first-port", first_port, "That of the node with index 0; with 0, any ports");
   app.add_option("--count", node_count)->required();
   CLI11_PARSE(app, argc, argv);
 
@@ -127,7 +127,7 @@ int RunNodes(int argc, char** argv) {
   std::list<StandInNode> nodes;
   for (int index = first_index; index < first_index + node_count; ++index) {
     options.name = options.failure_domain = fmt::format("stand-in-{:04}", index);
-    nodes.emplace_back(*system, keys, options, marker_logs);
+    nodes.emplace_back(*system, keys, options, marker_logs, first_port == 0 ? 0 : first_port + index);
   }
   system->Run();
   return 0;
