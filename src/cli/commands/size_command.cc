@@ -6,6 +6,7 @@
 #include "headend/admission/admission_options.h"
 #include "headend/admission/capacity_model.h"
 #include "protocol/capacity.h"
+#include "protocol/gateway_sizing.h"
 
 namespace stripecast {
 namespace {
@@ -28,6 +29,13 @@ struct ClusterSize {
   const char* limit = "";
   double stored_tb = 0;
   LossProbability loss;
+};
+
+// The gateways that carry the HTTP players without one of them, and what each needs for that.
+struct GatewaySize {
+  uint64_t count = 0;
+  uint64_t cache_mib = 0;
+  uint64_t descriptor_count = 0;
 };
 
 Json DescribeSize(const ClusterSize& size) {
@@ -70,6 +78,12 @@ class SizeCommand {
     add_number("--disk-mib-s", resources_.disk_mib_s, 1, 1e6, "The read rate of a node's disk");
     add_number("--cpu-mbit", resources_.cpu_mbit, 1, 1e7, "What a node's CPUs can send: cpu_mbit of `status --json`")
         ->default_str("");
+    add_number("--stock-share", stock_share_, 0, 1, "The share of viewers whose players fetch media from gateways");
+    add_number("--loader-share", loader_share_, 0, 1, "The share with the loader; the rest use the viewer library");
+    add_number("--gateway-link-mbit", gateway_link_mbit_, 1, 1e6, "The link rate of a gateway");
+    add_number("--gateway-cpu-mbit", gateway_cpu_mbit_, 1, 1e7,
+               "What a gateway's CPUs can serve; see docs/performance.md")
+        ->default_str("");
     add_number("--group-size", group_size_, kMinGroupSize, kMaxGroupSize, "Nodes in each group");
     add_number("--parity-count", parity_count_, 1, kMaxParityCount, "The faulty nodes that each group survives");
     add_number("--reserved-faults", resources_.reserved_faults, 1, kMaxParityCount,
@@ -90,6 +104,8 @@ class SizeCommand {
     }
     if (resources_.reserved_faults > parity_count_)
       ThrowError("--reserved-faults {} exceeds --parity-count {}", resources_.reserved_faults, parity_count_);
+    if (stock_share_ + loader_share_ > 1 + 1e-9)
+      ThrowError("--stock-share {} and --loader-share {} exceed 1 together", stock_share_, loader_share_);
     const std::optional<ClusterSize> size = ComputeSize(GroupLayout(scheme, resources_.reserved_faults));
     if (!size) ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
 
@@ -99,6 +115,14 @@ class SizeCommand {
     }
     Json result = DescribeSize(*size);
     for (const ClusterSize& compared : sizes) result["layouts"].push_back(DescribeSize(compared));
+    const GatewaySize gateways = ComputeGatewaySize();
+    result.update({{"gateways", gateways.count},
+                   {"gateway_cache_mib", gateways.cache_mib},
+                   {"gateway_descriptors", gateways.descriptor_count}});
+    const std::string gateway_text =
+        gateways.count == 0 ? "None; see --stock-share and --loader-share"
+                            : fmt::format("{}, one of them for a loss; each with {} MiB of cache and {} descriptors",
+                                          gateways.count, gateways.cache_mib, gateways.descriptor_count);
     const char* faults = size->layout.reserved_fault_count() == 1 ? "one node dead and its rebuild"
                                                                   : "two nodes dead and their rebuilds";
     const std::string summary =
@@ -107,26 +131,47 @@ class SizeCommand {
                      {"Viewers", fmt::format("{} ({} in each group, with {} running)",
                                              size->group_count * size->group_capacity, size->group_capacity, faults)},
                      {"Tightest resource", std::string(GetResourceName(size->resource))},
+                     {"Gateways", gateway_text},
                      {"Storage", fmt::format("{:.1f} of {:.1f} TB", size->stored_tb,
                                              static_cast<double>(size->node_count()) * disk_tb_)}});
     context.PrintResult(result, summary + "\n\n" + FormatComparison(sizes));
   }
 
  private:
+  [[nodiscard]] GatewaySize ComputeGatewaySize() const {
+    const double playback_count = viewer_count_ * (stock_share_ + loader_share_);
+    if (playback_count == 0) return {};
+    const double reserved_mbit =
+        viewer_count_ * bitrate_mbit_ * (stock_share_ + (kDirectPlaybackShare * loader_share_));
+    const double survivor_count =
+        std::ceil(reserved_mbit / kNewPlaybackShare / std::min(gateway_link_mbit_, gateway_cpu_mbit_));
+    const auto divide = [&](double total) {
+      return static_cast<uint64_t>(std::ceil(total / survivor_count / kNewPlaybackShare));
+    };
+    return {static_cast<uint64_t>(survivor_count) + 1,
+            divide(reserved_mbit * 1e6 / 8 * ToSeconds(kCachedMediaPerPlayback) / (1 << 20)),
+            divide(playback_count * kDescriptorsPerPlayback)};
+  }
+
   // Returns nothing if the layout admits no stream.
   [[nodiscard]] std::optional<ClusterSize> ComputeSize(GroupLayout layout) const {
     const ErasureScheme scheme = layout.scheme();
     GroupResources resources = resources_;
     resources.scheme = scheme;
     resources.reserved_faults = layout.reserved_fault_count();
-    const StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
-                                .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
-                                .mirror_level = std::min(mirror_level_, scheme.GetMaxMirrorLevel()),
-                                .viewer_xor = ViewerXor::kPrefixAndQ};
-    ClusterSize size{layout, ComputeMaxStreamCount(resources, ComputeStreamLoad(layout, profile))};
+    StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
+                          .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
+                          .mirror_level = std::min(mirror_level_, scheme.GetMaxMirrorLevel()),
+                          .viewer_xor = ViewerXor::kPrefixAndQ};
+    const double http_share = std::min(stock_share_ + loader_share_, 1.0);
+    StreamLoad mean_load;
+    mean_load.Add(ComputeStreamLoad(layout, profile), 1 - http_share);
+    profile.viewer_xor = ViewerXor::kNone;
+    mean_load.Add(ComputeStreamLoad(layout, profile), http_share);
+    ClusterSize size{layout, ComputeMaxStreamCount(resources, mean_load)};
     if (size.group_capacity == 0) return std::nullopt;
     StreamLoad load;
-    load.Add(ComputeStreamLoad(layout, profile), size.group_capacity);
+    load.Add(mean_load, size.group_capacity);
     size.resource = ComputeLoadShare(resources, load).resource;
 
     size.stored_tb = library_tb_ * (scheme.group_size() + profile.mirror_level) / scheme.data_count();
@@ -146,6 +191,10 @@ class SizeCommand {
   uint32_t viewer_count_ = 0;
   double bitrate_mbit_ = 4;
   double deviation_share_ = 0.3;
+  double stock_share_ = 0;
+  double loader_share_ = 0;
+  double gateway_link_mbit_ = 10'000;
+  double gateway_cpu_mbit_ = HUGE_VAL;
   uint32_t mirror_level_ = 0;
   double library_tb_ = 0;
   double disk_tb_ = 4;
@@ -159,7 +208,7 @@ class SizeCommand {
 }  // namespace
 
 void AddSizeCommand(CLI::App& app, CommandContext& context) {
-  AddCommand<SizeCommand>(app, context, "size", "Compute the nodes that an audience needs, with the admission model");
+  AddCommand<SizeCommand>(app, context, "size", "Compute the servers that an audience needs, with the admission model");
 }
 
 }  // namespace stripecast
