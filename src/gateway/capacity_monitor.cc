@@ -72,7 +72,7 @@ void CapacityMonitor::UpdateLimits() {
     limits.cpu_mbit = 8e-6 * kGatewayCpuShare * core_count / (2 * seconds_per_byte);
   }
 
-  const double free_descriptor_count = static_cast<double>(host_.max_descriptor_count) - kFixedDescriptorCount -
+  const double free_descriptor_count = static_cast<double>(host_.read_descriptor_limit()) - kFixedDescriptorCount -
                                        (kDescriptorsPerWorker * worker_count) -
                                        GetNodeConnectionGauge(runtime_.metrics).Value();
   limits.playback_count = static_cast<uint64_t>(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "gateway/gateway_options.h"
 #include "gateway/playback/gateway_capacity.h"
 #include "io/cpu_meter.h"
@@ -10,7 +12,7 @@ namespace stripecast {
 // What a gateway's process may use.
 struct GatewayHost {
   const CpuMeter& cpu_meter;  // Of the gateway's main loop.
-  uint64_t max_descriptor_count = 0;
+  std::function<uint64_t()> read_descriptor_limit;
 };
 
 // Keeps the limits of a GatewayCapacity up to date.

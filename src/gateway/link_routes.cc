@@ -108,8 +108,9 @@ void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const P
     });
   }
   const auto send_manifest = [&shard, call, file_name](const StartedPlayback& started) {
-    call.Reply(GetManifestType(file_name),
-               started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)));
+    call.ReplyFile(GetManifestType(file_name),
+                   started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)), std::nullopt,
+                   shard.gzip_cache);
   };
   shard.starter.StartPlayback(link, StreamId{}, {call.GetAbortFlag(), /*is_for_manifest=*/true},
                               call.ContinueWith(send_manifest));

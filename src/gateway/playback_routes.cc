@@ -11,7 +11,8 @@ constexpr double kMaxPositionSeconds = 1e7;
 constexpr double kMaxOverrunSeconds = 60;
 
 // A HEAD request must not open the playback, so it then states no length.
-void SendFile(const PlayerCall& call, const proto::PlaybackClaims& claims, Playback& playback, std::string path) {
+void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims, Playback& playback,
+              std::string path) {
   if (call.IsHeadRequest() && !playback.has_reservation()) {
     return playback.InspectMedia(call.GetAbortFlag(), call.ContinueWith([=](PlaybackMedia* media) {
       const Result<FilePlan> plan = media->files.PlanFile(path, claims.video_timescale());
@@ -19,16 +20,18 @@ void SendFile(const PlayerCall& call, const proto::PlaybackClaims& claims, Playb
     }));
   }
   playback.set_is_unused(false);
-  playback.ReadFile(std::move(path), claims, call.GetAbortFlag(), call.ContinueWith([call](Playback::File file) {
-    call.Reply(file.content_type, std::move(file.body));
-  }));
+  playback.ReadFile(std::move(path), claims, call.GetAbortFlag(),
+                    call.ContinueWith([&shard, call](Playback::File file) {
+                      call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache);
+                    }));
 }
 
-void SendSegmentMap(const PlayerCall& call, const proto::PlaybackClaims& /*claims*/, Playback& playback) {
+void SendSegmentMap(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& /*claims*/, Playback& playback) {
   playback.set_is_unused(false);
-  playback.OpenMedia(call.GetAbortFlag(), call.ContinueWith([call, &playback](PlaybackMedia* media) {
+  playback.OpenMedia(call.GetAbortFlag(), call.ContinueWith([&shard, call, &playback](PlaybackMedia* media) {
     const Result<std::string> map = WriteSegmentMap(media->files, call.GetParameter("track"), playback.GetGrant());
-    map ? call.ReplyText("application/json", *map) : call.Fail(ForwardError(map));
+    map ? call.ReplyFile("application/json", {Buffer::CopyFrom(AsBytes(*map))}, std::nullopt, shard.gzip_cache)
+        : call.Fail(ForwardError(map));
   }));
 }
 
@@ -87,23 +90,24 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
       // The answer to a report is short, and must not fail after the position is stored.
       if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
       context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
-        handler(call, claims, shard.playbacks.GetPlayback(claims));
+        handler(shard, call, claims, shard.playbacks.GetPlayback(claims));
       });
     };
     AddPlayerRoute(server, context.runtime, method, "/playbacks/{token}/" + std::string(path), authorize_call);
   };
   for (const std::string_view name : {kHlsFileName, kDashFileName}) {
-    add_route("GET", name, [name](const PlayerCall& call, const auto& claims, Playback& playback) {
-      SendFile(call, claims, playback, std::string(name));
+    add_route("GET", name, [name](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {
+      SendFile(shard, call, claims, playback, std::string(name));
     });
   }
   add_route("GET", fmt::format("tracks/{{track}}/{}", kSegmentMapFileName), SendSegmentMap);
-  add_route("GET", "{rendition}/{track}/{file}", [](const PlayerCall& call, const auto& claims, Playback& playback) {
-    SendFile(
-        call, claims, playback,
-        fmt::format("{}/{}/{}", call.GetParameter("rendition"), call.GetParameter("track"), call.GetParameter("file")));
-  });
-  add_route("POST", "position", [](const PlayerCall& call, const auto& claims, Playback& playback) {
+  add_route("GET", "{rendition}/{track}/{file}",
+            [](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {
+              SendFile(shard, call, claims, playback,
+                       fmt::format("{}/{}/{}", call.GetParameter("rendition"), call.GetParameter("track"),
+                                   call.GetParameter("file")));
+            });
+  add_route("POST", "position", [](Shard&, const PlayerCall& call, const auto& claims, Playback& playback) {
     playback.set_is_unused(false);
     ReportPosition(call, claims, playback);
   });

@@ -9,6 +9,15 @@ namespace {
 // A paused player stops reading inside a segment, and some take a truncated segment for the end of the title.
 constexpr Duration kPausedDownloadTimeout = 12h;
 
+// A browser rejects the wildcard for a player that sends cookies. No route reads them, so any origin may do that.
+void AllowOrigin(const HttpRequest& request, HttpResponse& response) {
+  const auto origin = request.headers.find("origin");
+  response.headers["access-control-allow-origin"] = origin == request.headers.end() ? "*" : origin->second;
+  if (origin != request.headers.end()) response.headers["access-control-allow-credentials"] = "true";
+  std::string& vary = response.headers["vary"];
+  vary += vary.empty() ? "origin" : ", origin";
+}
+
 }  // namespace
 
 struct PlayerCall::State {
@@ -46,9 +55,18 @@ void PlayerCall::ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, S
 }
 
 void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {
+  SendWithinBudget({.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)});
+}
+
+void PlayerCall::ReplyFile(std::string content_type, std::vector<Buffer> body_parts, std::optional<uint64_t> entity_tag,
+                           GzipCache& gzip_cache) const {
+  SendWithinBudget(MakeFileResponse(state_->request.headers, std::move(content_type), std::move(body_parts), entity_tag,
+                                    gzip_cache));
+}
+
+void PlayerCall::SendWithinBudget(HttpResponse response) const {
   uint64_t byte_count = 0;
-  for (const Buffer& part : body_parts) byte_count += part.size();
-  HttpResponse response{.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)};
+  for (const Buffer& part : response.body_parts) byte_count += part.size();
   if (state_->reserve_memory) {
     response.write_timeout = kPausedDownloadTimeout;
     response.reservation = state_->reserve_memory(byte_count);
@@ -76,8 +94,8 @@ void PlayerCall::Fail(ApiError error) const {
 }
 
 void PlayerCall::SendResponse(HttpResponse response) const {
-  response.headers["access-control-allow-origin"] = "*";
-  response.headers["access-control-expose-headers"] = "retry-after";
+  AllowOrigin(state_->request, response);
+  response.headers["access-control-expose-headers"] = "content-range, etag, retry-after";
   response.headers["cache-control"] = "no-store";  // A cached response would hide the player's progress.
   response.headers["x-content-type-options"] = "nosniff";
   for (const Buffer& part : response.body_parts)
@@ -91,12 +109,14 @@ void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& meth
   server.AddRoute(method, pattern, [=](HttpRequest request, HttpResponder respond) {
     handler(PlayerCall(runtime.loop, std::move(request), std::move(respond), counters));
   });
-  server.AddRoute("OPTIONS", pattern, [](const HttpRequest& /*request*/, HttpResponder respond) {
-    respond({.status = 204,
-             .headers = {{"access-control-allow-origin", "*"},
-                         {"access-control-allow-methods", "GET, POST"},
-                         {"access-control-allow-headers", "*"},
-                         {"access-control-max-age", "86400"}}});
+  server.AddRoute("OPTIONS", pattern, [](HttpRequest request, HttpResponder respond) {
+    const std::string& names = request.headers["access-control-request-headers"];
+    HttpResponse response{.status = 204,
+                          .headers = {{"access-control-allow-methods", "GET, POST"},
+                                      {"access-control-allow-headers", names.empty() ? "*" : names},
+                                      {"access-control-max-age", "86400"}}};
+    AllowOrigin(request, response);
+    respond(std::move(response));
   });
 }
 

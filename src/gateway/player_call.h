@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "gateway/file_response.h"
 #include "gateway/playback/retryable.h"
 #include "gateway/response_budget.h"
 
@@ -32,6 +33,9 @@ class PlayerCall {
   // Makes a later Reply fail with kUnavailable if its body does not fit in `budget`.
   void ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const;
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
+  // See MakeFileResponse.
+  void ReplyFile(std::string content_type, std::vector<Buffer> body_parts, std::optional<uint64_t> entity_tag,
+                 GzipCache& gzip_cache) const;
   void ReplyText(std::string content_type, std::string_view text) const;
   void ReplyJson(const Json& body) const;
   void Fail(ApiError error) const;
@@ -48,6 +52,7 @@ class PlayerCall {
  private:
   struct State;
 
+  void SendWithinBudget(HttpResponse response) const;
   void SendResponse(HttpResponse response) const;
 
   std::shared_ptr<State> state_;

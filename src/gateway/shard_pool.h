@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "gateway/file_response.h"
 #include "gateway/playback/playback_starter.h"
 
 namespace stripecast {
@@ -20,6 +21,7 @@ struct Shard {
   Runtime runtime;
   KeyRing keys;
   std::vector<std::string> failover_urls;
+  GzipCache gzip_cache;
   PlaybackTable playbacks;
   PlaybackStarter starter;
 };

@@ -41,7 +41,7 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
     workers.push_back(systems.back()->GetRuntime());
   }
   const std::unique_ptr<CpuMeter> cpu_meter = daemon.GetSystem().CreateCpuMeter();
-  const GatewayHost host{*cpu_meter, static_cast<uint64_t>(sysconf(_SC_OPEN_MAX))};
+  const GatewayHost host{*cpu_meter, [] { return static_cast<uint64_t>(sysconf(_SC_OPEN_MAX)); }};
   const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), host, daemon.GetKeys(), options, workers));
   std::vector<std::jthread> threads;
   for (const auto& system : systems) {

@@ -165,6 +165,11 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
                                       plan->rendition->tracks[kVideoTrack].segments.back().last_unit);
     }
     file.body = std::move(*units);
+    if (plan->rendition != nullptr) {  // Within a title version, the bytes of a track and a unit never change.
+      const std::string name = fmt::format("{}/{}/{}/{}-{}", claims_.title_id(), claims_.title_version(),
+                                           FormatTrackName(plan->track), plan->first_unit, plan->units->last);
+      file.entity_tag = ComputeChecksum(AsBytes(name));
+    }
     co_return file;
   }
 }

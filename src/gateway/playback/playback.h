@@ -22,6 +22,7 @@ class Playback {
   struct File {
     const char* content_type = "";
     BufferList body;
+    std::optional<uint64_t> entity_tag;  // Of a media segment; the same at every gateway.
   };
 
   // `context` and `url_quota` must outlive the playback.

@@ -3,10 +3,11 @@
 #include <absl/strings/str_split.h>
 
 #include <boost/url/encode.hpp>
-#include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
+
+#include "io/http/request_target.h"
 
 namespace stripecast {
 namespace {
@@ -41,10 +42,8 @@ void HttpRouter::AddRoute(const std::string& method, const std::string& pattern,
 }
 
 void HttpRouter::Dispatch(HttpRequest request, HttpResponder respond) const {
-  const auto url = boost::urls::parse_origin_form(request.target);
-  if (!url)
-    return respond(
-        MakeProtocolErrorResponse(400, "invalid_argument", "the request target is not a percent-encoded path"));
+  auto url = ParseRequestTarget(request.target);
+  if (!url) return respond(MakeProtocolErrorResponse(400, "invalid_argument", url.error().message));
   const std::vector<std::string> segments(url->segments().begin(), url->segments().end());
   std::string allowed_methods;
   for (const Route& route : routes_) {

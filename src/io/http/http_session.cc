@@ -124,7 +124,7 @@ Result<std::string> HttpSession::FormatHead(unsigned status, StringMap headers, 
   headers["connection"] = close_delay_ ? "close" : "keep-alive";
   const std::string_view reason = http::obsolete_reason(http::int_to_status(status));
   // A handler may answer HEAD without building the body, whose length is then unknown (RFC 9110, section 8.6).
-  const bool has_length = status != 204 && (content_length > 0 || !is_head_request_);
+  const bool has_length = status != 204 && status != 304 && (content_length > 0 || !is_head_request_);
   return FormatHttpHead(fmt::format("HTTP/1.1 {} {}", status, reason), headers,
                         has_length ? std::optional(content_length) : std::nullopt);
 }
@@ -137,7 +137,7 @@ void HttpSession::SendResponse(HttpResponse response) {
   for (const Buffer& part : response.body_parts) content_length += part.size();
   const auto head = FormatHead(response.status, std::move(response.headers), content_length);
   if (!head) return SendResponse(MakeProtocolErrorResponse(500, "internal", head.error().message));
-  if (is_head_request_ || response.status == 204) response.body_parts.clear();
+  if (is_head_request_ || response.status == 204 || response.status == 304) response.body_parts.clear();
   http_.SetOutput(*head, std::move(response.body_parts));
   write_timeout_ = response.write_timeout;
   output_reservation_ = std::move(response.reservation);

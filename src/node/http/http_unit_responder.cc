@@ -56,7 +56,7 @@ void HttpUnitResponder::StartUnit(const UnitHead& head) {
   metrics_.unit_count.Increment();
   StringMap headers{
       {"content-type", "application/octet-stream"}, {"accept-ranges", "bytes"}, {"etag", head.entity_tag}};
-  const auto [begin, end] = head.range.value_or(UnitByteRange{0, head.unit_length});
+  const auto [begin, end] = head.range.value_or(BodyRange{0, head.unit_length});
   if (head.range) headers["content-range"] = fmt::format("bytes {}-{}/{}", begin, end - 1, head.unit_length);
   if (head.start_delay >= 1ms) headers["stripecast-start-delay-ms"] = std::to_string(head.start_delay / 1ms);
   AddCommonHeaders(headers);

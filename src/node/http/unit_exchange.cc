@@ -141,8 +141,7 @@ Result<> UnitExchange::StartDelivery(const ReplicaHandle& replica) {
                                  media_ ? "-" + FormatTrackName(request_.track) : "");
   if (request_.range_condition.value_or(head_.entity_tag) != head_.entity_tag) request_.range.reset();
   // The length of a packaged unit is known only after its read.
-  std::optional<UnitByteRange> range =
-      media_ ? UnitByteRange{0, SIZE_MAX} : ResolveRange(manifest.unit_lengths[request_.unit]);
+  std::optional<BodyRange> range = media_ ? BodyRange{0, SIZE_MAX} : ResolveRange(manifest.unit_lengths[request_.unit]);
   if (!range) return {};
   if (is_head_request_ && !media_) {
     SendSlice({});
@@ -197,9 +196,9 @@ void UnitExchange::RecordRequest(const ReplicaHandle& replica) {
   if (decision.new_phase) context_.positions.RecordPhase(lease_.attachment_id, *decision.new_phase);
 }
 
-std::optional<UnitByteRange> UnitExchange::ResolveRange(size_t unit_length) {
+std::optional<BodyRange> UnitExchange::ResolveRange(size_t unit_length) {
   head_.unit_length = unit_length;
-  if (!request_.range) return UnitByteRange{0, unit_length};
+  if (!request_.range) return BodyRange{0, unit_length};
   head_.range = request_.range->Resolve(unit_length);
   if (head_.range) return head_.range;
   Complete();
@@ -218,7 +217,7 @@ std::optional<UnitDelivery::Payload> UnitExchange::PackageUnit(const Buffer& dat
     return std::nullopt;
   }
   Buffer packaged = Buffer::Concatenate(*parts);
-  const std::optional<UnitByteRange> range = ResolveRange(packaged.size());
+  const std::optional<BodyRange> range = ResolveRange(packaged.size());
   if (range && is_head_request_) SendSlice({});
   if (!range || is_head_request_) return std::nullopt;
   return UnitDelivery::Payload{std::move(packaged), range->begin, range->end};

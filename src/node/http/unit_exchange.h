@@ -62,7 +62,7 @@ class UnitExchange {
   Result<> LoadPackager(const ReplicaHandle& replica);
   void RecordRequest(const ReplicaHandle& replica);
   // Sets the length and the range of `head_`. If the range is empty, it answers the request and returns nullopt.
-  std::optional<UnitByteRange> ResolveRange(size_t unit_length);
+  std::optional<BodyRange> ResolveRange(size_t unit_length);
   // Implements UnitDelivery::ConvertData for a packaged track.
   std::optional<UnitDelivery::Payload> PackageUnit(const Buffer& data);
   void SendSlice(Buffer slice);

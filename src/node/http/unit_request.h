@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "io/http/byte_range.h"
 #include "node/scheduling/priority.h"
 #include "packaging/track_name.h"
 
@@ -14,22 +15,6 @@ namespace stripecast {
 // The least time that a pushed unit has from its release to its playback. Nodes take a deadline that they cannot meet
 // for an overload, and then refuse and shed other streams, so no request gets an earlier one.
 constexpr Duration kMinRequestDeadline = 3s;
-
-// The bytes [begin, end) of a unit.
-struct UnitByteRange {
-  size_t begin = 0;
-  size_t end = 0;
-  bool operator==(const UnitByteRange&) const = default;
-};
-
-// The one range of a Range header: "FIRST-", "FIRST-LAST", or "-LAST" for that many final bytes.
-struct RangeHeader {
-  // Returns the selected bytes of a unit of `length`, or nullopt if there are none.
-  [[nodiscard]] std::optional<UnitByteRange> Resolve(size_t length) const;
-
-  std::optional<uint64_t> first;
-  std::optional<uint64_t> last;
-};
 
 // GET /units/TICKET/TRACK/UNIT?deadline_ms=&avoid=; see docs/unit-requests.md.
 struct UnitRequest {

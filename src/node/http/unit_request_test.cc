@@ -7,7 +7,7 @@ namespace {
 
 constexpr TimePoint kArrival(1h);
 
-std::optional<UnitByteRange> ResolveRange(std::string_view header) {
+std::optional<BodyRange> ResolveRange(std::string_view header) {
   return UnitRequest::Parse("/units/t/0/0", header).value().range.value_or(RangeHeader{.first = 0}).Resolve(100);
 }
 
@@ -46,12 +46,12 @@ TEST(UnitRequestTest, RejectsOtherPathsAndMalformedValues) {
 }
 
 TEST(UnitRequestTest, ResolvesRangesWithinTheUnit) {
-  EXPECT_EQ(ResolveRange("bytes=10-"), UnitByteRange(10, 100));
-  EXPECT_EQ(ResolveRange("Bytes=10-10"), UnitByteRange(10, 11));
-  EXPECT_EQ(ResolveRange("bytes=99-18446744073709551615"), UnitByteRange(99, 100));
-  EXPECT_EQ(ResolveRange("bytes=-30"), UnitByteRange(70, 100));
+  EXPECT_EQ(ResolveRange("bytes=10-"), BodyRange(10, 100));
+  EXPECT_EQ(ResolveRange("Bytes=10-10"), BodyRange(10, 11));
+  EXPECT_EQ(ResolveRange("bytes=99-18446744073709551615"), BodyRange(99, 100));
+  EXPECT_EQ(ResolveRange("bytes=-30"), BodyRange(70, 100));
   for (const char* header : {"", "bytes=-200", "bytes=0-1,5-6", "items=1-2"})
-    EXPECT_EQ(ResolveRange(header), UnitByteRange(0, 100)) << header;
+    EXPECT_EQ(ResolveRange(header), BodyRange(0, 100)) << header;
   for (const char* header : {"bytes=100-", "bytes=100-200", "bytes=-0"}) EXPECT_FALSE(ResolveRange(header)) << header;
 }
 

@@ -11,9 +11,9 @@ class UnitResponder {
  public:
   struct UnitHead {
     size_t unit_length = 0;
-    std::optional<UnitByteRange> range;  // Without it, the slices are the whole unit.
-    std::string entity_tag;              // The same at every node.
-    Duration start_delay{};              // See RequestTracker::Decision.
+    std::optional<BodyRange> range;  // Without it, the slices are the whole unit.
+    std::string entity_tag;          // The same at every node.
+    Duration start_delay{};          // See RequestTracker::Decision.
   };
 
   virtual ~UnitResponder() = default;

@@ -1,0 +1,63 @@
+"""Gateways refuse new playbacks before any of their resources runs out."""
+
+import json
+import resource
+
+import pytest
+
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import HlsClient, ingest_film, issue_url, start_until_refused
+from tests.support.local_cluster import LocalCluster
+from tests.support.polling import wait_until
+from tests.support.programs import run_program
+
+
+def list_gateways(cluster: LocalCluster) -> list[dict]:
+    return list(cluster.request("GET", "/v1/status").json["gateways"])
+
+
+def test_small_cache_limits_the_playbacks(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.cache_mib": 1}, group_size=3, spares=0)
+    assert "of memory" in start_until_refused(cluster, ingest_film(cluster, make_film()))
+    wait_until(lambda: list_gateways(cluster)[0]["limiting_resource"] == "memory", "the status names the memory")
+
+
+def test_gateway_that_is_short_of_descriptors_serves_those_it_admits(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=0)
+    url = ingest_film(cluster, make_film(bitrate_mbit=0.2))
+    client = HlsClient(cluster, url)
+    resource.prlimit(cluster.get_process_id("gateway-0"), resource.RLIMIT_NOFILE, (160, 160))
+    wait_until(lambda: list_gateways(cluster)[0]["limiting_resource"] == "descriptors", "the gateway has its limit")
+    assert "descriptors" in start_until_refused(cluster, url)
+    assert b"mdat" in client.fetch_body("0/0/3.m4s")
+
+
+def test_gateways_reserve_for_the_loss_of_one(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.link_mbit": 3}, group_size=3, spares=0, gateways=2)
+    ingest_film(cluster, make_film(bitrate_mbit=1))
+    first_url, second_url = cluster.gateway_urls
+    clients = [HlsClient(cluster, issue_url(cluster, "film")) for _ in range(2)]
+    for client in clients:
+        client.report_position(0, "paused")
+    url = issue_url(cluster, "film").replace(first_url, second_url)
+
+    def is_refused() -> bool:
+        response = cluster.request("POST", url.replace("master.m3u8", "playbacks"), {}, role=None)
+        if response.status == 200:
+            position_url = f"{second_url}/{response.json['url'].removeprefix('../../')}position"
+            cluster.request("POST", position_url, {"position_s": 0, "state": "stopped"}, role=None)
+        return response.status == 503 and "the loss of one" in response.json["error"]["message"]
+
+    wait_until(is_refused, "the idle gateway refuses a third playback")
+    cluster.kill_processes("gateway-0")
+    for client in clients:
+        client.base_url = client.base_url.replace(first_url, second_url)
+        assert b"mdat" in client.fetch_body("0/0/0.m4s")
+
+
+@pytest.mark.parametrize("stock_share, loader_share, expected_count", [(0, 0, 0), (1, 0, 7), (0.5, 0.5, 4), (0, 1, 2)])
+def test_size_counts_gateways(stock_share: float, loader_share: float, expected_count: int) -> None:
+    shares = ["--stock-share", stock_share, "--loader-share", loader_share]
+    assert json.loads(run_program("size", "--json", "--viewers", 12000, *shares).stdout)["gateways"] == expected_count
