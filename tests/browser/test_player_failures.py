@@ -27,7 +27,9 @@ def test_continues_after_an_outage(cluster: LocalCluster, browser: WebDriver, ma
     stall_position_s = page.evaluate_script("video.currentTime")
     cluster.up()
     page.wait_for(f"video.currentTime > {stall_position_s + 3} && messages.innerText === ''")
-    assert page.get_start_position_s() == pytest.approx(stall_position_s, abs=0.5)
+    # Either the loader has continued, or the page has restarted the engine at the same position.
+    assert page.evaluate_script("video.played.length") == 1
+    assert page.get_start_position_s() in (pytest.approx(0, abs=0.1), pytest.approx(stall_position_s, abs=0.5))
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])
@@ -48,7 +50,8 @@ def test_names_a_lost_unit_and_continues_when_it_returns(
 def test_failed_and_repeated_clicks_keep_one_playback(
     start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
 ) -> None:
-    cluster = start_cluster(settings={"gateway.link_mbit": 4.2})  # Enough for three playbacks.
+    # Enough for three playbacks, none of which is direct.
+    cluster = start_cluster(settings={"gateway.link_mbit": 4.2, "node.public_url": ""})
     for title in (TITLE, "deleted", "second", "third"):
         cluster.run("ingest", make_film(60), "--title", title)
     page = PlayerPage(browser, cluster, "hls")

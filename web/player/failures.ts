@@ -8,6 +8,8 @@ export class UnsupportedMediaError extends Error {}
 /** The gateway works, but has answered 500 for a segment, as it does if its data is lost. The data may return. */
 export class DamagedMediaError extends Error {}
 
+export class UnderrunError extends Error {}
+
 /** Another tab has started the same title. */
 export class SupersededError extends Error {}
 

@@ -7,6 +7,7 @@ import {
   describeFailure,
   isTransient,
   SupersededError,
+  UnderrunError,
   UnsupportedMediaError,
   waitBeforeRetry,
 } from "./failures.js";
@@ -60,6 +61,8 @@ export class PlaybackSession {
   private underrunSeconds = 0;
   private underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
   private isRecovering = false;
+  /** Whether the present recovery must end with a restart. After a mere underrun, the loader may continue by itself. */
+  private needsRestart = false;
   /** A request has got status 500 since the last seek or start of the engine. */
   private hasDamagedSegment = false;
   private decodeFailures = { count: 0, positionSeconds: 0 };
@@ -182,7 +185,8 @@ export class PlaybackSession {
       this.isPreRolling = false;
       this.getMenus = getMenus;
       watchSeeks(this.video, this.playback.info.long_gops, signal, () => {
-        if (!this.isRecovering) this.restartEngine();
+        if (this.isRecovering) this.needsRestart = true;
+        else this.restartEngine();
       });
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
       this.pendingSeekSeconds = 0;
@@ -233,7 +237,7 @@ export class PlaybackSession {
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
     this.underrunTimeoutSeconds = Math.min(2 * this.underrunTimeoutSeconds, MAX_UNDERRUN_TIMEOUT_SECONDS);
-    void this.recoverFrom(new Error(`no media for ${String(this.underrunSeconds)} s`));
+    void this.recoverFrom(new UnderrunError(`no media for ${String(this.underrunSeconds)} s`));
   }
 
   /** With Media Source Extensions, the element does not download, so its errors are not those of the network. */
@@ -247,6 +251,7 @@ export class PlaybackSession {
 
   /** The video keeps its buffer and its last frame until the gateway serves the playback again. */
   private async recoverFrom(error: unknown): Promise<void> {
+    this.needsRestart = this.isRecovering || !(error instanceof UnderrunError);
     if (this.isRecovering) return;
     this.isRecovering = true;
     const { signal } = this.lifetime;
@@ -260,7 +265,9 @@ export class PlaybackSession {
         await this.restorePlayback();
         this.isRecovering = false;
         // The request has renewed the reservation, also if the session was closed in the meantime.
-        return signal.aborted ? this.sendReport("stopped") : this.restartEngine();
+        if (signal.aborted) return this.sendReport("stopped");
+        const hasContinued = !this.needsRestart && this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+        return hasContinued ? this.messageBox.hideMessage() : this.restartEngine();
       } catch (retryError) {
         error = retryError;
       }
@@ -278,6 +285,7 @@ export class PlaybackSession {
       const previous = this.playback;
       this.playback = await startPlayback(this.title, previous.streamId);
       void previous.close();
+      this.needsRestart = true;
       if (this.playback.streamId === previous.streamId) return;
       // The element's position belongs to the previous stream, whose film may have been another one.
       this.readVideoState();
