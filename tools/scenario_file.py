@@ -339,7 +339,7 @@ def parse_scenario(document: Any) -> Scenario:
         ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"],
         ["scene_s", "prepared_viewers", "replicas", "ladder", "audio_tracks", "layout"],
     )
-    library.get_choice("layout", ("tracks", "interleaved"), default="interleaved")
+    library.get_choice("layout", ("tracks", "interleaved"), default="tracks")
     library.get_number("scene_s", MIN_POSITIVE)
     library.get_range("duration_s")
     library.get_number("vbr_peak_ratio", 1)

@@ -8,9 +8,6 @@
 // An adaptive ticket covers several renditions, whose replicas are all in its group.
 namespace stripecast {
 
-// The most sessions that an adaptive stream has. Any other stream has one.
-constexpr uint32_t kMaxSessionCount = 4;
-
 // Returns whether the viewer may prefetch and switch renditions. `holder` is a Ticket or a ViewerRequest.
 bool IsAdaptive(const auto& holder) { return holder.delivery() != proto::Ticket::PUSH; }
 

@@ -1,6 +1,5 @@
 #include "protocol/unit_plan.h"
 
-#include "auth/ticket_renditions.h"
 #include "base/hash.h"
 #include "erasure/reconstruction_plan.h"
 
@@ -87,14 +86,10 @@ uint32_t UnitPlanner::GetMirrorLevel(UnitIndex unit) const {
   return std::min(std::max(level, ticket_.mirror_level()), map_.scheme.GetMaxMirrorLevel());
 }
 
-bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
-  return IsAdaptive(ticket_) && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
-}
-
 Duration UnitPlanner::GetEarlyStart(UnitIndex unit) const {
   const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
   const Duration duration = timeline_.GetDuration(unit);
-  if (duration <= kMinTransferSlack || unit == 0 || bytes_per_second == 0 || IsAdaptive(ticket_) ||
+  if (duration <= kMinTransferSlack || unit == 0 || bytes_per_second == 0 ||
       schedule_.state() != proto::Schedule::PLAYING) {
     return Duration::zero();
   }
@@ -113,7 +108,6 @@ Duration UnitPlanner::GetReleaseTime(UnitIndex unit) const {
 
 Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
   const Duration delay = GetReleaseTime(unit) - playhead;
-  if (IsPrefetch(unit, playhead)) return Duration::zero();
   const bool is_starting = schedule_.state() == proto::Schedule::STARTING || schedule_.is_ramping_up();
   if (is_starting && unit >= schedule_.startup_end_unit()) return Duration::max();
   return schedule_.state() != proto::Schedule::PLAYING && delay > Duration::zero() ? Duration::max() : delay;

@@ -66,8 +66,6 @@ class UnitPlanner {
   [[nodiscard]] uint32_t GetQPrefixLength(UnitIndex unit) const;
   [[nodiscard]] SlotMask GetExcludedSlots(UnitIndex unit) const;
   [[nodiscard]] uint32_t GetMirrorLevel(UnitIndex unit) const;
-  // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
-  [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;
   // Returns how long before `unit` fits in the buffer its transfer begins. A long unit on a slow downlink needs that in
   // order to survive a failover. Until it fits, its sender sends only what the downlink carries in this time.
   [[nodiscard]] Duration GetEarlyStart(UnitIndex unit) const;

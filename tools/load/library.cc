@@ -65,7 +65,7 @@ TrackLayout ParseLayout(const nlohmann::json& scenario) {
   TrackLayout layout = {.is_mp4 = has_http_players || library.contains("layout") || library.contains("ladder") ||
                                   library.contains("audio_tracks"),
                         .audio_track_count = library.value("audio_tracks", 0U),
-                        .is_interleaved = library.value("layout", "interleaved") == "interleaved"};
+                        .is_interleaved = library.value("layout", "tracks") == "interleaved"};
   for (const double share : library.value("ladder", std::vector<double>())) layout.rendition_shares.push_back(share);
   std::ranges::sort(layout.rendition_shares, std::greater());
   return layout;

@@ -24,7 +24,7 @@ struct TrackLayout {
   bool is_mp4 = false;
   std::vector<double> rendition_shares = {1};  // Of the highest rendition's length.
   uint32_t audio_track_count = 0;
-  bool is_interleaved = true;  // Otherwise the cluster stores separate tracks.
+  bool is_interleaved = false;  // Otherwise the cluster stores MP4 as separate tracks.
 
   [[nodiscard]] uint32_t rendition_count() const { return rendition_shares.size(); }
   [[nodiscard]] uint32_t track_count() const { return rendition_count() + audio_track_count; }

@@ -146,12 +146,6 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
   }
 }
 
-void GroupLinks::CopyAddresses(proto::GroupConfig& config) const {
-  if (config.version() > config_version_ || std::cmp_not_equal(config.slots_size(), links_.size())) return;
-  config.set_version(config_version_);
-  for (const Link& link : links_) config.mutable_slots(static_cast<int>(link.slot))->set_viewer_address(link.address);
-}
-
 void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
   deferred_slots_ &= ~GetSlotBit(slot);
   OpenDeferredLinks();

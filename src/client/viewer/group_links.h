@@ -52,8 +52,6 @@ class GroupLinks {
   void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
   // Adopts the addresses of `config` unless it is outdated, or more nodes have confirmed the present ones.
   void UpdateConfig(const proto::GroupConfig& config);
-  // The reverse: writes the present addresses and their version to `config`, unless that is newer.
-  void CopyAddresses(proto::GroupConfig& config) const;
   // Replaces a working connection, which drops the data on its way. The slot fails only if the new one does.
   void Reconnect(SlotIndex slot);
   // While suspended, closed connections are not opened again.

@@ -41,7 +41,6 @@ std::vector<HedgeController::ExpectedUnit> HedgeController::ListExpectedUnits() 
     MissingUnit& unit = missing_units[i];
     TimePoint due_time = state.GetReleaseTime(unit.index);
     if (due_time == TimePoint::max() || requester_.IsRetryQueued(unit.index)) continue;
-    // A prefetched unit is not due until it fits in the buffer.
     if (unit.time_to_release > Duration::zero()) {
       if (state.schedule().state() != proto::Schedule::PLAYING) break;
       due_time = now + unit.time_to_release;

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "auth/ticket_renditions.h"
 #include "erasure/quorum_policy.h"
 
 namespace stripecast {
@@ -46,8 +45,7 @@ void ScheduleReporter::QueueReport(SlotMask recipients) {
 void ScheduleReporter::Flush() {
   if (recipients_ == 0 || links_.is_closed()) return;
   proto::ViewerMessage message = MakeReport();
-  // The schedule of an adaptive session follows a download, not a viewer's playhead.
-  bool needs_experience = !IsAdaptive(state_.ticket()) && experience_.ObserveSchedule(message.schedule());
+  bool needs_experience = experience_.ObserveSchedule(message.schedule());
   for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
     if (!HasSlot(recipients_, slot)) continue;
     if (needs_experience && !HasSlot(links_.GetFaultySlots(), slot) && links_.GetActivity(slot).has_answered) {

@@ -21,14 +21,15 @@ class StartupController {
   // Call after a unit has arrived. Only this method, the timers and the end of a start delay notify the observer.
   void Update();
 
-  // See StreamSession::RequestUnpause and ExtendStartup.
+  // See StreamSession::RequestUnpause.
   bool RequestUnpause();
-  bool RequestNextUnit();
 
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   [[nodiscard]] StartDelayController& start_delay() { return start_delay_; }
 
  private:
+  // Returns false if there is no unit that fits in the buffer.
+  bool RequestNextUnit();
   void OnStartDue();
   [[nodiscard]] Duration GetBufferedDuration() const;
   [[nodiscard]] StartupDecision MakeDecision() const;

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/checksum.h"
 #include "client/viewer/stream_grant.h"
 #include "erasure/timeline.h"
 #include "io/runtime.h"
-#include "protocol/stream_record.h"
 
 namespace stripecast {
 
@@ -45,12 +43,6 @@ class StreamObserver {
   virtual void OnSlotReturned(SlotIndex /*slot*/) {}
   // `byte_count` bytes of `unit` arrived twice or too early, or were corrupt.
   virtual void OnBytesDiscarded(UnitIndex /*unit*/, size_t /*byte_count*/, bool /*is_corrupt*/) {}
-  // For an adaptive ticket, every few seconds while many sessions need the same units. One node cannot send a unit to
-  // all of them between its release and its deadline, so the caller should prefetch about a stripe.
-  virtual void OnCrowded() {}
-  // For an adaptive ticket, in place of OnError, every few seconds while the nodes report the next unit as lost. The
-  // session keeps requesting it, and the caller may seek past it or use another rendition.
-  virtual void OnUnitLost(const Error& /*error*/) {}
   // The stream has ended: it was revoked, resumed elsewhere or deleted, or playback needs a unit that the nodes have
   // reported as lost for kLostUnitTimeout (kDataLoss). Any other missing data is no error; it is retried.
   virtual void OnError(const Error& error) = 0;
@@ -60,14 +52,6 @@ struct SessionOptions {
   // A sender that is silent or late is probed, and measured for half of this and a round trip before a hedged request.
   Duration silence_timeout = 500ms;
   bool needs_media_description = false;
-  // For adaptive tickets; see proto::Subscribe.
-  std::optional<uint32_t> rendition;
-  uint32_t session_index = 0;
-  // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues, seeks or
-  // stores a durable position.
-  bool suspends_when_fenced = true;
-  // False if another session may have stored a later position than the grant's, which this one must then not store.
-  bool stores_granted_position = true;
   // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
   Duration grant_age{};
 };
@@ -89,35 +73,18 @@ class StreamSession {
   // Everything below except Close requires OnOpened.
   [[nodiscard]] virtual const Timeline& GetTimeline() const = 0;
   [[nodiscard]] virtual const std::string& GetMediaDescription() const = 0;
-  // Gives `config`, which is of the session's group, the addresses that the session has learned, unless it is newer.
-  virtual void CopyAddresses(proto::GroupConfig& config) const = 0;
 
   // Moves the playhead to the start of `unit`, stopped, and fetches that unit, with its pre-roll if `needs_pre_roll`.
   // Nothing is sent before the first call. It does not change the stored position.
   virtual void Seek(UnitIndex unit, bool needs_pre_roll) = 0;
-  // For a session with an adaptive ticket, which need not wait for OnReadyToPlay. Between Seek and SetPlayback, it also
-  // fetches the next unit. Returns false if there is none that fits in the buffer.
-  virtual bool ExtendStartup() = 0;
 
   // Call while paused. Returns whether playback may continue now. Otherwise the group is spacing the viewers of this
   // title or the stream needs a new reservation, and OnReadyToPlay follows unless Seek or SetPlayback comes first.
   virtual bool RequestUnpause() = 0;
   // States that the playhead is at `playhead` now. It advances in real time while `state` is kPlaying.
   virtual void SetPlayback(Duration playhead, PlaybackState state) = 0;
-  // Until the next Seek, also fetches the units before `end_unit` on spare capacity. It needs an adaptive ticket.
-  virtual void Prefetch(UnitIndex end_unit) = 0;
-  // Makes this session's later positions win over those of the stream's sessions that have claimed a lower `term`.
-  virtual void ClaimPosition(uint32_t term) = 0;
-  // For a session that downloads ahead of a separate player. Later positions carry `is_paused` in place of the state
-  // given to SetPlayback.
-  virtual void SetPlayerPaused(bool is_paused) = 0;
-  // For such a session too. Later positions carry `state`.
-  virtual void SetDownloadState(proto::DownloadState state) = 0;
-  // Orders the following positions by `version`, across tickets and sessions, instead of by the order of the calls.
-  virtual void SetPositionVersion(std::optional<PositionVersion> version) = 0;
-  // Stores `unit` as the position for a resume. Without it, only the pause and the download state are stored. With
-  // `is_durable`, OnPositionDurable follows.
-  virtual void SetPosition(std::optional<UnitIndex> unit, bool is_durable) = 0;
+  // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
+  virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
 
   // Ends the reservation and keeps the position. No event follows, and the session may be destroyed at once.
   virtual void Close() = 0;

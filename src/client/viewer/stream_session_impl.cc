@@ -1,7 +1,6 @@
 #include "client/viewer/stream_session_impl.h"
 
 #include "auth/credentials.h"
-#include "auth/ticket_renditions.h"
 #include "auth/track_mask.h"
 #include "protocol/group_config.h"
 #include "rpc/error_info.h"
@@ -62,8 +61,6 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   hedging_.Restart();
 }
 
-bool StreamSessionImpl::ExtendStartup() { return startup_.RequestNextUnit(); }
-
 void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
   constexpr std::array kScheduleStates{proto::Schedule::PLAYING, proto::Schedule::PAUSED, proto::Schedule::STALLED};
   state_.SetPlayback(playhead, kScheduleStates[std::to_underlying(state)], loop_.Now());
@@ -72,17 +69,10 @@ void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
   hedging_.StartTimer();
 }
 
-void StreamSessionImpl::Prefetch(UnitIndex end_unit) {
-  state_.Prefetch(end_unit);
-  reporter_.QueueForAll();
-  links_.OpenDeferredLinks();
-  hedging_.StartTimer();
-}
-
-void StreamSessionImpl::SetPosition(std::optional<UnitIndex> unit, bool is_durable) {
+void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
   state_.SetPosition(unit, is_durable);
   // Only the granted position is on a quorum already.
-  if (is_durable || unit.value_or(start_unit_) != start_unit_) links_.OpenDeferredLinks();
+  if (is_durable || unit != start_unit_) links_.OpenDeferredLinks();
   if (!is_durable) return reporter_.QueueForQuorum();
   if (links_.is_suspended()) links_.SetSuspended(false);
   reporter_.QueueForAll();
@@ -106,8 +96,6 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
   proto::Subscribe& request = *message.mutable_subscribe();
   request.set_protocol_version(kProtocolVersion);
   request.set_ticket(renewal_.ticket());
-  if (options_.rendition) request.set_rendition(*options_.rendition);
-  request.set_session_index(options_.session_index);
   request.set_needs_timeline(GetTimeline().unit_count() == 0 &&
                              (is_reconnection || ++timeline_request_count_ <= kTimelineRequestCount));
   request.set_needs_media_description(request.needs_timeline() && options_.needs_media_description);
@@ -148,8 +136,6 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
   } else if (message.is_downlink_overflowing()) {
     state_.RecordDownlinkOverflow();
     reporter_.QueueForAll();
-  } else if (message.is_crowded()) {
-    observer_.OnCrowded();
   } else if (message.has_start_delay()) {
     startup_.start_delay().HandleAnswer(message.start_delay());
   } else if (message.has_durable_position_generation()) {
@@ -169,11 +155,8 @@ void StreamSessionImpl::OnHealthChanged() {
 void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   if (links_.is_closed()) return;
   if (!grant) return Fail(grant.error());
-  const auto signed_ticket = ReadUnverifiedTicket(grant->ticket);
-  if (!signed_ticket) return Fail(signed_ticket.error());
-  const uint32_t rendition = options_.rendition.value_or(signed_ticket->rendition());
-  const auto ticket = SelectRendition(*signed_ticket, rendition);
-  if (!ticket) return Fail({ErrorCode::kUnavailable, fmt::format("the ticket does not cover rendition {}", rendition)});
+  const auto ticket = ReadUnverifiedTicket(grant->ticket);
+  if (!ticket) return Fail(ticket.error());
   const ErasureScheme scheme = GetErasureScheme(grant->group);
   if (!scheme.IsValid()) {
     return Fail({ErrorCode::kInvalidArgument, fmt::format("the grant names a group of {} nodes; expected {} to {}",
@@ -212,7 +195,7 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
   }
   state_.SetTimeline(std::move(*timeline));
   start_unit_ = GetTimeline().FindUnit(start_time_);
-  state_.SetPosition(options_.stores_granted_position ? std::optional(start_unit_) : std::nullopt,
+  state_.SetPosition(start_unit_,
                      /*is_durable=*/false);
   media_description_ = subscribed.media_description();
   observer_.OnOpened();
@@ -225,8 +208,7 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   // A stream whose reservation has lapsed during a long pause takes a new one only when its caller waits for the nodes.
   const bool is_awaited =
       startup_.is_waiting() || startup_.start_delay().is_reconnecting() || state_.needs_acknowledgement();
-  if (error.code == ErrorCode::kStaleTicket && state_.schedule().state() == proto::Schedule::PAUSED &&
-      options_.suspends_when_fenced && !is_awaited) {
+  if (error.code == ErrorCode::kStaleTicket && state_.schedule().state() == proto::Schedule::PAUSED && !is_awaited) {
     startup_.start_delay().HandleLapse();
     return links_.SetSuspended(true);
   }
@@ -254,8 +236,7 @@ void StreamSessionImpl::HandleUnitArrival(UnitIndex unit) {
   const Duration playhead =
       std::min(state_.GetPlayhead(loop_.Now()),
                GetTimeline().GetStartTime(std::max(state_.seek_target(), assembler_.next_unit())));
-  if (GetTimeline().GetReleaseTime(unit) > playhead + kEarlyArrivalTolerance &&
-      !state_.planner().IsPrefetch(unit, playhead)) {
+  if (GetTimeline().GetReleaseTime(unit) > playhead + kEarlyArrivalTolerance) {
     assembler_.Discard(unit, DiscardCause::kEarly);
   }
   while (!links_.is_closed()) {
@@ -307,7 +288,6 @@ void StreamSessionImpl::HandleLossReport(bool is_lost) {
           "operator must bring back such a disk or ingest the title again",
           is_open ? fmt::format("unit {} at {:.1f} s", unit, ToSeconds(GetTimeline().GetStartTime(unit))) : "the title",
           state_.ticket().group())};
-  if (is_open && IsAdaptive(state_.ticket())) return observer_.OnUnitLost(error);
   // A viewer that plays or is paused before the unit may still seek past it.
   const bool is_awaited =
       !is_open || startup_.is_waiting() || state_.GetPlayhead(now) >= GetTimeline().GetStartTime(unit);

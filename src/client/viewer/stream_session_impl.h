@@ -15,17 +15,10 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
 
   [[nodiscard]] const Timeline& GetTimeline() const override { return state_.timeline(); }
   [[nodiscard]] const std::string& GetMediaDescription() const override { return media_description_; }
-  void CopyAddresses(proto::GroupConfig& config) const override { links_.CopyAddresses(config); }
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
-  bool ExtendStartup() override;
   bool RequestUnpause() override { return startup_.RequestUnpause(); }
   void SetPlayback(Duration playhead, PlaybackState state) override;
-  void Prefetch(UnitIndex end_unit) override;
-  void ClaimPosition(uint32_t term) override { state_.ClaimPosition(term); }
-  void SetPlayerPaused(bool is_paused) override { state_.SetPlayerPaused(is_paused); }
-  void SetDownloadState(proto::DownloadState state) override { state_.SetDownloadState(state); }
-  void SetPositionVersion(std::optional<PositionVersion> version) override { state_.SetPositionVersion(version); }
-  void SetPosition(std::optional<UnitIndex> unit, bool is_durable) override;
+  void SetPosition(UnitIndex unit, bool is_durable) override;
   void Close() override;
 
  private:

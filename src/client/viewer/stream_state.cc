@@ -44,7 +44,6 @@ void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   startup_request_time_ = now;
   schedule_.set_generation(schedule_.generation() + 1);
   schedule_.set_first_unit(needs_pre_roll ? timeline_.FindPreRollStart(unit) : unit);
-  schedule_.set_prefetch_end_unit(0);
   PostponeRelease(0, Duration::zero());
   schedule_.clear_requests();
   schedule_.set_is_ramping_up(true);
@@ -71,8 +70,7 @@ bool StreamState::ExtendStartup(TimePoint now) {
 void StreamState::SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now) {
   // Nodes store the pause with the position, and ignore a sequence that they have.
   const bool changes_pause = (state == proto::Schedule::PAUSED) != (schedule_.state() == proto::Schedule::PAUSED);
-  if (changes_pause && position_.sequence() > 0 && !position_.has_is_player_paused())
-    position_.set_sequence(position_.sequence() + 1);
+  if (changes_pause && position_.sequence() > 0) position_.set_sequence(position_.sequence() + 1);
   schedule_.set_state(state);
   schedule_.set_playhead_us(std::clamp(playhead, Duration::zero(), timeline_.duration()).count());
   schedule_.set_clock_epoch(schedule_.clock_epoch() + 1);
@@ -84,12 +82,8 @@ void StreamState::PostponeRelease(UnitIndex first_unit, Duration playhead) {
   schedule_.set_postponed_release_us(playhead.count());
 }
 
-void StreamState::SetPositionVersion(std::optional<PositionVersion> version) {
-  version ? version->ToProto(*position_.mutable_version()) : position_.clear_version();
-}
-
-void StreamState::SetPosition(std::optional<UnitIndex> unit, bool is_durable) {
-  unit ? position_.set_unit(*unit) : position_.clear_unit();
+void StreamState::SetPosition(UnitIndex unit, bool is_durable) {
+  position_.set_unit(unit);
   position_.set_sequence(position_.sequence() + 1);
   if (!is_durable) return;
   position_.set_generation(position_.generation() + 1);

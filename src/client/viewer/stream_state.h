@@ -37,14 +37,9 @@ class StreamState {
   }
   // See proto::Schedule::postponed_unit.
   void PostponeRelease(UnitIndex first_unit, Duration playhead);
-  void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
-  void ClaimPosition(uint32_t term) { position_.set_generation(uint64_t{term} << 32); }
   // Returns false if the position's generation is already at least `generation`.
   bool RaisePositionGeneration(uint64_t generation);
-  void SetPlayerPaused(bool is_paused) { position_.set_is_player_paused(is_paused); }
-  void SetDownloadState(proto::DownloadState state) { position_.set_download_state(state); }
-  void SetPositionVersion(std::optional<PositionVersion> version);
-  void SetPosition(std::optional<UnitIndex> unit, bool is_durable);
+  void SetPosition(UnitIndex unit, bool is_durable);
   // Returns true if this acknowledgement completes a quorum for the latest durable position.
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
 

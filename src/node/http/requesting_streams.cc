@@ -1,8 +1,12 @@
 #include "node/http/requesting_streams.h"
 
-#include "auth/ticket_renditions.h"
-
 namespace stripecast {
+namespace {
+
+// A player fetches several tracks at once.
+constexpr ptrdiff_t kMaxRequestCount = 4 * kMaxUnfinishedDeliveryCount;
+
+}  // namespace
 
 Result<RequestingStreams::Lease> RequestingStreams::BeginRequest(const proto::Ticket& ticket) {
   const StreamId id{ticket.stream_id()};
@@ -12,8 +16,7 @@ Result<RequestingStreams::Lease> RequestingStreams::BeginRequest(const proto::Ti
     stream.attachment_id = positions_.AttachRequester(ticket);
     stream.linger_timer = loop_.CreateTimer([this, id] { DetachIfIdle(id); });
   }
-  const ptrdiff_t max_count = kMaxUnfinishedDeliveryCount * (IsAdaptive(ticket) ? kMaxSessionCount : 1);
-  if (stream.request_count >= max_count) {
+  if (stream.request_count >= kMaxRequestCount) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "stream {} has {} requests in progress at this node; finish or abort one", FormatId(id),
                      stream.request_count);

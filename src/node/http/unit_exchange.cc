@@ -72,7 +72,7 @@ Result<> UnitExchange::Authorize() {
 
   // All tickets of a stream may be valid at once, so they share one budget, under an epoch that no ticket has.
   const TimePoint now = urgency_.arrival_time;
-  const auto budget = context_.session_budgets.GetBudget({StreamId{ticket_.stream_id()}, 0, 0}, now);
+  const auto budget = context_.session_budgets.GetBudget({StreamId{ticket_.stream_id()}, 0}, now);
   if (auto charged = budget->ChargeMessage(now); !charged) return charged;
   auto lease = peer_.context.streams.BeginRequest(ticket_);
   if (!lease) return ForwardError(lease);

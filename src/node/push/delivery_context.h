@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/positions/position_service.h"
-#include "node/push/crowd_detector.h"
 #include "node/push/delivery_statistics.h"
 #include "node/push/experience_inbox.h"
 #include "node/push/health_monitor.h"
@@ -29,7 +28,6 @@ struct DeliveryContext {
   SessionBudgets& session_budgets;
   ReconstructionCache& reconstructions;
   StartPacer& start_pacer;
-  CrowdDetector& crowd_detector;
 };
 
 }  // namespace stripecast

@@ -1,6 +1,5 @@
 #include "node/push/push_delivery.h"
 
-#include "auth/ticket_renditions.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -42,7 +41,6 @@ void PushDelivery::CompleteSources(std::vector<UnitFetcher::Source>& sources) co
 void PushDelivery::OnDataReady(const PrefixWeights& weights) {
   // After a stall of the flow, another plan may have produced the data. Its other weights need a new transfer.
   if (std::exchange(weights_, weights) != weights || slice_message_.slice().is_first()) DescribeFirstSlice(weights);
-  if (IsAdaptive(stream_.ticket)) return;
   const Manifest& manifest = stream_.replica->manifest;
   const double unit_rate = length_ / ToSeconds(manifest.timeline.GetDuration(push_.unit));
   stream_.path_pacer.UpdateLimit(GetComparableDownlinkRate(),

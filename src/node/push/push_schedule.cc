@@ -100,7 +100,6 @@ bool PushSchedule::IsExpected(const Push& push) const {
 Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
   const Duration playhead = GetPlayhead(now);
   const Duration time_to_deadline = timeline_.GetStartTime(unit) - playhead;
-  if (planner_.IsPrefetch(unit, playhead)) return {WorkClass::kExcess, now, admission_time_};
   // After an outage, the units of all stalled viewers together would stall those that still play.
   if (schedule_.state() == proto::Schedule::STALLED)
     return {WorkClass::kDeferred, now + time_to_deadline, admission_time_};

@@ -23,20 +23,21 @@ SessionBudget::SessionBudget(TimePoint now)
 
 Result<> SessionBudget::ChargeMessage(TimePoint now) { return ChargeMessages(1, now); }
 
-Result<> SessionBudget::ChargeSubscription(uint32_t rendition, bool needs_description, TimePoint now) {
-  const auto bucket = description_bytes_.find(rendition);
-  if (needs_description && bucket != description_bytes_.end() && bucket->second.GetBalance(now) < 0) {
+Result<> SessionBudget::ChargeSubscription(bool needs_description, TimePoint now) {
+  if (needs_description && description_bytes_ && description_bytes_->GetBalance(now) < 0) {
     return MakeError(ErrorCode::kResourceExhausted, "the viewer requests over {} bytes of timelines a second",
                      kMaxDescriptionBytesPerSecond);
   }
   return ChargeMessages(kMessagesPerSubscription, now);
 }
 
-void SessionBudget::ChargeDescription(uint32_t rendition, size_t length, TimePoint now) {
-  const auto [bucket, is_first] =
-      description_bytes_.try_emplace(rendition, kMaxDescriptionBytesPerSecond, kMaxDescriptionBurst, now);
-  const auto byte_count = static_cast<double>(length);
-  bucket->second.Consume(is_first ? std::min(byte_count, kMaxDescriptionBurst) : byte_count, now);
+void SessionBudget::ChargeDescription(size_t length, TimePoint now) {
+  auto byte_count = static_cast<double>(length);
+  if (!description_bytes_) {
+    description_bytes_.emplace(kMaxDescriptionBytesPerSecond, kMaxDescriptionBurst, now);
+    byte_count = std::min(byte_count, kMaxDescriptionBurst);
+  }
+  description_bytes_->Consume(byte_count, now);
 }
 
 Result<> SessionBudget::ChargeMessages(double count, TimePoint now) {
@@ -56,8 +57,7 @@ Duration SessionBudget::ChargeSeek(TimePoint now) {
 
 bool SessionBudget::IsFull(TimePoint now) const {
   return messages_.GetBalance(now) >= kMaxMessageBurst && seeks_.GetBalance(now) >= kMaxSeekBurst &&
-         std::ranges::all_of(description_bytes_,
-                             [now](const auto& entry) { return entry.second.GetBalance(now) >= kMaxDescriptionBurst; });
+         (!description_bytes_ || description_bytes_->GetBalance(now) >= kMaxDescriptionBurst);
 }
 
 std::shared_ptr<SessionBudget> SessionBudgets::GetBudget(const Key& key, TimePoint now) {

@@ -2,9 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <memory>
-#include <tuple>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -19,10 +18,10 @@ class SessionBudget {
 
   // Both fail with kResourceExhausted, without a charge, while the budget is spent.
   Result<> ChargeMessage(TimePoint now);
-  Result<> ChargeSubscription(uint32_t rendition, bool needs_description, TimePoint now);
-  // Charges the timeline and media description that a subscription has received. Each rendition has its own budget,
-  // which covers a description of any length and its repetition.
-  void ChargeDescription(uint32_t rendition, size_t length, TimePoint now);
+  Result<> ChargeSubscription(bool needs_description, TimePoint now);
+  // Charges the timeline and media description that a subscription has received. The budget
+  // covers a description of any length and its repetition.
+  void ChargeDescription(size_t length, TimePoint now);
   // Returns for how long the units of this start or seek get only spare capacity. That is zero unless the session seeks
   // in a loop, and then so long that its seeks take no more than its playback would.
   Duration ChargeSeek(TimePoint now);
@@ -33,15 +32,15 @@ class SessionBudget {
   Result<> ChargeMessages(double count, TimePoint now);
 
   TokenBucket messages_;
-  std::map<uint32_t, TokenBucket> description_bytes_;  // By rendition.
+  std::optional<TokenBucket> description_bytes_;  // From the first description on.
   TokenBucket seeks_;
 };
 
 // Keeps each session's budget until it is unused and full again. Not thread-safe.
 class SessionBudgets {
  public:
-  // The stream, its resume epoch and the session index.
-  using Key = std::tuple<StreamId, uint64_t, uint32_t>;
+  // The stream and its resume epoch.
+  using Key = std::pair<StreamId, uint64_t>;
 
   std::shared_ptr<SessionBudget> GetBudget(const Key& key, TimePoint now);
   // Returns whether the node may send a media description of `length` now. Descriptions are not scheduled like units,

@@ -6,50 +6,48 @@ namespace stripecast {
 namespace {
 
 constexpr TimePoint kStart(1h);
-constexpr SessionBudgets::Key kSession{StreamId{1}, 1, 0};
+constexpr SessionBudgets::Key kSession{StreamId{1}, 1};
 
 TEST(SessionBudgetsTest, AReconnectionDoesNotRefillTheBudget) {
   SessionBudgets budgets;
   int message_count = 0;
   for (TimePoint now = kStart; now < kStart + 30s; now += 4ms) {
     const auto budget = budgets.GetBudget(kSession, now);
-    if (!budget->ChargeSubscription(0, /*needs_description=*/false, now)) continue;
+    if (!budget->ChargeSubscription(/*needs_description=*/false, now)) continue;
     while (budget->ChargeMessage(now)) ++message_count;
   }
   EXPECT_LE(message_count, 500 + (30 * 100));
-  EXPECT_TRUE(budgets.GetBudget({StreamId{1}, 2, 0}, kStart + 30s)->ChargeMessage(kStart + 30s));
+  EXPECT_TRUE(budgets.GetBudget({StreamId{1}, 2}, kStart + 30s)->ChargeMessage(kStart + 30s));
 }
 
 TEST(SessionBudgetsTest, LimitsTimelinesButNotOtherSubscriptions) {
   SessionBudget budget(kStart);
-  for (int index = 0; index < 2; ++index) budget.ChargeDescription(0, 2'500'000, kStart);
-  EXPECT_FALSE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart));
-  EXPECT_TRUE(budget.ChargeSubscription(0, /*needs_description=*/false, kStart));
-  EXPECT_TRUE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart + 11s));
+  for (int index = 0; index < 2; ++index) budget.ChargeDescription(2'500'000, kStart);
+  EXPECT_FALSE(budget.ChargeSubscription(/*needs_description=*/true, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/false, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/true, kStart + 11s));
 }
 
-TEST(SessionBudgetsTest, CoversEachRenditionsLongestDescriptionTwice) {
+TEST(SessionBudgetsTest, CoversTheLongestDescriptionTwice) {
   SessionBudget budget(kStart);
-  for (uint32_t index = 0; index < 12; ++index) {
-    ASSERT_TRUE(budget.ChargeSubscription(index % 6, /*needs_description=*/true, kStart));
-    budget.ChargeDescription(index % 6, 20'000'000, kStart);
+  for (uint32_t index = 0; index < 2; ++index) {
+    ASSERT_TRUE(budget.ChargeSubscription(/*needs_description=*/true, kStart));
+    budget.ChargeDescription(20'000'000, kStart);
   }
-  EXPECT_FALSE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart));
+  EXPECT_FALSE(budget.ChargeSubscription(/*needs_description=*/true, kStart));
 }
 
-TEST(SessionBudgetsTest, ALoopOverAllRenditionsGetsBoundedBytes) {
-  constexpr uint32_t kRenditionCount = 6;
+TEST(SessionBudgetsTest, ALoopOfSubscriptionsGetsBoundedBytes) {
   constexpr size_t kLength = 500'000;
   SessionBudgets budgets;
   size_t byte_count = 0;
   for (TimePoint now = kStart; now < kStart + 30s; now += 10ms) {
     const auto budget = budgets.GetBudget(kSession, now);
-    const uint32_t rendition = ((now - kStart) / 50ms) % kRenditionCount;
-    if (!budget->ChargeSubscription(rendition, /*needs_description=*/true, now)) continue;
-    budget->ChargeDescription(rendition, kLength, now);
+    if (!budget->ChargeSubscription(/*needs_description=*/true, now)) continue;
+    budget->ChargeDescription(kLength, now);
     byte_count += kLength;
   }
-  EXPECT_LE(byte_count, kRenditionCount * (4'000'000 + (30 * 100'000) + kLength));
+  EXPECT_LE(byte_count, 4'000'000 + (30 * 100'000) + kLength);
 }
 
 TEST(SessionBudgetsTest, LongDescriptionsOfAllSessionsGetATenthOfTheLink) {

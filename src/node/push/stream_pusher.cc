@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
-#include "auth/ticket_renditions.h"
-
 namespace stripecast {
 namespace {
 
 // Bounds what a viewer that does not confirm can make a node hold.
 constexpr size_t kMaxDeliveryCount = 256;
-// Excess work is served in the order of its release, so this bound makes streams take turns.
-constexpr ptrdiff_t kMaxPrefetchCount = 2;
 
 }  // namespace
 
@@ -33,12 +29,6 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
   stream_.cost_share = stream_.GetBytesPerSecond() / replica->bytes_per_second;
   flow_.SetCongestedRate(stream_.GetBytesPerSecond());
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });
-  if (!IsAdaptive(ticket)) return;
-  detector_member_.emplace(context.crowd_detector, *replica, [this] {
-    proto::NodeMessage message;
-    message.set_is_crowded(true);
-    SendMessage(message);
-  });
 }
 
 void StreamPusher::SendMessage(const proto::NodeMessage& message) {
@@ -56,7 +46,6 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
   crowd_member_.ApplySchedule(message.schedule(), stream_.channel.last_receive_time());
-  if (detector_member_) detector_member_->ApplySchedule(message.schedule(), stream_.channel.last_receive_time());
   stall_time_ =
       message.schedule().state() == proto::Schedule::STALLED ? std::min(stall_time_, loop_.Now()) : TimePoint::max();
   const size_t ended_count =
@@ -90,9 +79,7 @@ void StreamPusher::UpdateDeliveries() {
         update_time = std::min(update_time, push->release_time);
         break;
       }
-      const bool is_prefetch = push->priority.work_class == WorkClass::kExcess;
-      if (unfinished_count >= (is_prefetch ? kMaxPrefetchCount : kMaxUnfinishedDeliveryCount) ||
-          deliveries_.size() == kMaxDeliveryCount) {
+      if (unfinished_count >= kMaxUnfinishedDeliveryCount || deliveries_.size() == kMaxDeliveryCount) {
         break;
       }
       entry = deliveries_.try_emplace(push->unit, stream_, *push, [this] { UpdateDeliveries(); }).first;

@@ -39,7 +39,6 @@ class StreamPusher {
   PushSchedule schedule_;
   std::list<ReconstructionCache::Reader> cache_readers_;  // One for each track.
   StartPacer::Member crowd_member_;
-  std::optional<CrowdDetector::Member> detector_member_;  // With an adaptive ticket.
   EgressScheduler::Flow flow_;
   PathPacer path_pacer_;
   PushDelivery::PushedStream stream_;

@@ -1,6 +1,5 @@
 #include "node/push/subscription.h"
 
-#include "auth/ticket_renditions.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -91,20 +90,12 @@ Result<> Subscription::Authenticate(const proto::Subscribe& request) {
   if (auto valid = CheckProtocolVersion(request.protocol_version()); !valid) return valid;
   auto ticket = VerifyTicket(context_.node.keys, request.ticket(), context_.node.runtime.loop.GetWallTime());
   if (!ticket) return ForwardError(ticket);
-  auto selected = SelectRendition(*ticket, request.has_rendition() ? request.rendition() : ticket->rendition());
-  if (!selected || request.session_index() >= (IsAdaptive(*ticket) ? kMaxSessionCount : 1)) {
-    return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {} with session_index {}",
-                     request.rendition(), request.session_index());
-  }
   const TimePoint now = channel_.last_receive_time();
-  budget_ = context_.session_budgets.GetBudget(
-      {StreamId{ticket->stream_id()}, ticket->resume_epoch(), request.session_index()}, now);
-  if (auto charged = budget_->ChargeSubscription(selected->rendition(),
-                                                 request.needs_timeline() || request.needs_media_description(), now);
+  budget_ = context_.session_budgets.GetBudget({StreamId{ticket->stream_id()}, ticket->resume_epoch()}, now);
+  if (auto charged = budget_->ChargeSubscription(request.needs_timeline() || request.needs_media_description(), now);
       !charged)
     return charged;
-  signed_ticket_ = std::move(*ticket);
-  ticket_ = std::move(*selected);
+  ticket_ = std::move(*ticket);
   request_ = request;
   is_authenticated_ = true;
   return {};
@@ -179,7 +170,7 @@ void Subscription::Activate(const ReplicaHandle& replica, const ReplicaHandle& a
     return activation_timer_->StartAfter(kLoadingNoticeInterval);
   }
   activation_timer_.reset();
-  context_.positions.RecordUse(*attachment_id_, signed_ticket_);
+  context_.positions.RecordUse(*attachment_id_, ticket_);
   proto::NodeMessage message;
   proto::Subscribed& subscribed = *message.mutable_subscribed();
   if (request_.needs_timeline()) replica->manifest.timeline.ToProto(*subscribed.mutable_timeline());
@@ -188,16 +179,14 @@ void Subscription::Activate(const ReplicaHandle& replica, const ReplicaHandle& a
     subscribed.set_media_description(replica->manifest.media_description);
   }
   if (subscribed.ByteSizeLong() > 0)
-    budget_->ChargeDescription(ticket_.rendition(), subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
+    budget_->ChargeDescription(subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
   // An address that peers have learned from heartbeats does not raise the version, so the viewer's may be outdated.
   *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
   subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
-  // The sessions of an adaptive ticket order their positions themselves.
-  if (const proto::ViewerPosition& position = deferred_message_.position(); !IsAdaptive(ticket_)) {
-    subscribed.set_min_position_generation(
-        context_.positions.GetMinGeneration(*attachment_id_, position.generation(), position.sequence()));
-  }
+  const proto::ViewerPosition& position = deferred_message_.position();
+  subscribed.set_min_position_generation(
+      context_.positions.GetMinGeneration(*attachment_id_, position.generation(), position.sequence()));
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
@@ -245,9 +234,6 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
   const uint32_t stored_level = std::max(ticket_.mirror_level(), GetAvailableMirrorLevel());
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
-  const bool is_reserved_rendition = ticket_.rendition() == signed_ticket_.rendition();
-  const bool is_paused =
-      position.has_is_player_paused() ? position.is_player_paused() : schedule.state() == proto::Schedule::PAUSED;
   std::optional<TimePoint> new_phase;
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
       schedule.state() == proto::Schedule::PLAYING) {
@@ -255,18 +241,14 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                 std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
   }
   const auto media_time =
-      position.has_unit() ? std::optional(pusher_->timeline().GetStartTime(position.unit())) : std::nullopt;
-  const auto version =
-      position.has_version() ? std::optional(PositionVersion::FromProto(position.version())) : std::nullopt;
-  context_.positions.RecordPosition(*attachment_id_, signed_ticket_,
+      message.has_position() ? std::optional(pusher_->timeline().GetStartTime(position.unit())) : std::nullopt;
+  context_.positions.RecordPosition(*attachment_id_, ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
                                      .media_time = media_time,
-                                     .version = version,
-                                     .is_paused = is_paused,
+                                     .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
-                                     .download_state = position.download_state(),
-                                     .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
+                                     .mirror_level = std::min(used_level, stored_level),
                                      .new_phase = new_phase},
                                     std::move(on_durable));
 }

@@ -34,7 +34,6 @@ class Subscription final : private Channel::Handler {
   void Reject(const Error& error);
   void AddToForecast(ExcessForecast& forecast) const;
 
-  [[nodiscard]] uint32_t session_index() const { return request_.session_index(); }
   [[nodiscard]] bool IsStalledSince(TimePoint time) const { return pusher_ && pusher_->stall_time() <= time; }
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
@@ -69,8 +68,7 @@ class Subscription final : private Channel::Handler {
   uint32_t available_mirror_level_ = 0;
   bool is_authenticated_ = false;
   proto::Subscribe request_;
-  proto::Ticket signed_ticket_;
-  proto::Ticket ticket_;  // For the requested rendition; see SelectRendition.
+  proto::Ticket ticket_;
   std::optional<AttachmentId> attachment_id_;
   bool is_loading_ = false;
   std::unique_ptr<Timer> activation_timer_;

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// The most deliveries that one session of a stream has in progress at a node. It bounds what a viewer that does not
+// The most deliveries that one stream has in progress at a node. It bounds what a viewer that does not
 // read can make the node hold.
 constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
 // How often the owner of a delivery that is not reserved calls Update.

@@ -1,17 +1,11 @@
 #include "node/push/viewer_service.h"
 
-#include "auth/ticket_renditions.h"
-
 namespace stripecast {
 namespace {
 
 // The forecast takes about a microsecond for each viewer.
 constexpr Duration kMinExcessInterval = 300ms;
 constexpr Duration kExcessIntervalPerViewer = 500us;
-
-std::pair<StreamId, uint32_t> GetSessionKey(const Subscription& subscription) {
-  return {StreamId{subscription.ticket().stream_id()}, subscription.session_index()};
-}
 
 }  // namespace
 
@@ -27,20 +21,16 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       upload_limiter_(data_path.egress().max_bytes_per_second(), context.runtime.loop.Now()),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
       start_pacer_(membership, data_path.egress().max_bytes_per_second()),
-      crowd_detector_(data_path.egress().max_bytes_per_second()),
-      context_{context,          membership,        store,           positions,      data_path,
-               load_monitor_,    experience_inbox_, health_monitor_, statistics_,    reservations_,
-               session_budgets_, reconstructions_,  start_pacer_,    crowd_detector_},
+      context_{context,          membership,        store,           positions,   data_path,
+               load_monitor_,    experience_inbox_, health_monitor_, statistics_, reservations_,
+               session_budgets_, reconstructions_,  start_pacer_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
   positions.SetEvictionHandler(lifetime_.Bind([this](StreamId stream, uint64_t resume_epoch, const Error& error) {
-    for (uint32_t index = 0; index < kMaxSessionCount; ++index) {
-      const auto entry = attached_subscriptions_.find({stream, index});
-      if (entry != attached_subscriptions_.end() && entry->second->ticket().resume_epoch() <= resume_epoch) {
-        entry->second->Reject(error);
-      }
-    }
+    const auto entry = attached_subscriptions_.find(stream);
+    if (entry != attached_subscriptions_.end() && entry->second->ticket().resume_epoch() <= resume_epoch)
+      entry->second->Reject(error);
   }));
 }
 
@@ -66,7 +56,6 @@ void ViewerService::HandleLoad(const proto::NodeLoad& load) {
   const TimePoint now = context_.node.runtime.loop.Now();
   context_.node.rpc_server.SetPayloadRate(
       upload_limiter_.UpdateLimit(context_.data_path.egress().reserved_byte_count(), now));
-  crowd_detector_.NotifyCrowds(now);
   if (now < excess_update_time_) return;
   excess_update_time_ = now + kMinExcessInterval + (kExcessIntervalPerViewer * std::ssize(subscriptions_));
   excess_bytes_per_second_ = ForecastExcessRate();
@@ -88,7 +77,7 @@ bool ViewerService::HasShedViewer() const {
 
 Result<> ViewerService::ClaimStream(Subscription& subscription) {
   const Error duplicate_error{ErrorCode::kUnavailable, "a later connection has presented the same ticket"};
-  Subscription*& holder = attached_subscriptions_[GetSessionKey(subscription)];
+  Subscription*& holder = attached_subscriptions_[StreamId{subscription.ticket().stream_id()}];
   subscription_count_.Set(static_cast<double>(attached_subscriptions_.size()));
   const bool is_resume = holder != nullptr && holder->ticket().resume_epoch() < subscription.ticket().resume_epoch();
   // On a lossy path, the ticket of an abandoned connection can arrive after that of its successor.
@@ -101,7 +90,7 @@ Result<> ViewerService::ClaimStream(Subscription& subscription) {
 }
 
 void ViewerService::OnEnded(Subscription& subscription) {
-  const auto entry = attached_subscriptions_.find(GetSessionKey(subscription));
+  const auto entry = attached_subscriptions_.find(StreamId{subscription.ticket().stream_id()});
   if (entry != attached_subscriptions_.end() && entry->second == &subscription) attached_subscriptions_.erase(entry);
   subscription_count_.Set(static_cast<double>(attached_subscriptions_.size()));
   subscriptions_.erase(subscription.id());

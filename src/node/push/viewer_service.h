@@ -55,10 +55,9 @@ class ViewerService final : private Subscription::Owner {
   SessionBudgets session_budgets_;
   ReconstructionCache reconstructions_;
   StartPacer start_pacer_;
-  CrowdDetector crowd_detector_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
-  std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.
+  std::map<StreamId, Subscription*> attached_subscriptions_;  // By session index.
   GatewayHandler adopt_gateway_;
   uint64_t last_subscription_id_ = 0;
   std::optional<SlotIndex> slot_;
