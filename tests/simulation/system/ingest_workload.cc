@@ -14,9 +14,10 @@ IngestWorkload::Client::Client(SimulatedCluster& cluster, const std::string& hos
       headends(cluster.CreateClient(process)),
       titles(TitleClient::Create(process.runtime(), *headends, cluster.token())) {}
 
-IngestWorkload::IngestWorkload(SimulatedCluster& cluster)
+IngestWorkload::IngestWorkload(SimulatedCluster& cluster, bool draws_tracks)
     : cluster_(cluster),
       world_(cluster.world()),
+      draws_tracks_(draws_tracks),
       reader_(cluster, "export"),
       nodes_(RpcClient::Create(reader_.process.runtime(), [&cluster] { return cluster.token(); })) {
   while (titles_.size() < cluster.group_count()) {
@@ -29,7 +30,8 @@ IngestWorkload::IngestWorkload(SimulatedCluster& cluster)
 void IngestWorkload::StartIngest(std::optional<Duration> crash_delay) {
   const std::string name = fmt::format("title-{}", titles_.size());
   SyntheticTitle& title = titles_[name] = SyntheticTitle::Generate(name, world_.random());
-  if (world_.random().DrawBoolean(0.4)) title.AddAudioTrack(world_.random().DrawBoolean(), world_.random());
+  if (draws_tracks_ && world_.random().DrawBoolean(0.4))
+    title.AddAudioTrack(world_.random().DrawBoolean(), world_.random());
   spdlog::info("ingesting {} with {} units, and {} of audio", name, title.units.size(), title.audio_units.size());
   TitleClient& client = *writers_.try_emplace(name, cluster_, "ingest").first->second.titles;
   unfinished_names_.insert(name);

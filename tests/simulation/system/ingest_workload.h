@@ -11,7 +11,7 @@ namespace stripecast {
 class IngestWorkload {
  public:
   // Runs the simulation until each group has a title.
-  explicit IngestWorkload(SimulatedCluster& cluster);
+  explicit IngestWorkload(SimulatedCluster& cluster, bool draws_tracks = false);
 
   // Starts an ingest in a new process. With `crash_delay`, kills that process after this time.
   void StartIngest(std::optional<Duration> crash_delay);
@@ -39,6 +39,7 @@ class IngestWorkload {
 
   SimulatedCluster& cluster_;
   SimulatedWorld& world_;
+  bool draws_tracks_;  // Otherwise each title is interleaved, and has one replica in a group.
   std::map<std::string, SyntheticTitle> titles_;
   std::vector<const SyntheticTitle*> saved_titles_;
   std::set<std::string> deleted_names_;     // Of acknowledged deletions.

@@ -36,7 +36,7 @@ std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWo
 void RunPhases(SimulatedWorld& world, int viewer_count) {
   SimulatedCluster cluster(world);
   const HolderCheck holder_check(cluster);
-  IngestWorkload library(cluster);
+  IngestWorkload library(cluster, /*draws_tracks=*/true);
   std::list<ViewerWorkload> viewers = StartViewers(cluster, library, viewer_count);
 
   std::optional<MisbehavingViewer> misbehaving_viewer;
