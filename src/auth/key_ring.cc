@@ -3,11 +3,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <stdexcept>
@@ -29,13 +31,30 @@ std::string GenerateRandomBytes(size_t length) {
   return bytes;
 }
 
+// OpenSSL's HMAC() looks up its algorithms in each call, which takes longer than the hash of a ticket.
+std::string ComputeHmac(std::string_view key, std::string_view input) {
+  thread_local const auto context = [] {
+    const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+    std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> created(EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free);
+    std::string digest = "SHA256";
+    const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+                                OSSL_PARAM_construct_end()};
+    EVP_MAC_CTX_set_params(created.get(), parameters.data());
+    return created;
+  }();
+  std::string signature(SHA256_DIGEST_LENGTH, '\0');
+  if (EVP_MAC_init(context.get(), AsBytes(key).data(), key.size(), nullptr) != 1 ||
+      EVP_MAC_update(context.get(), AsBytes(input).data(), input.size()) != 1 ||
+      EVP_MAC_final(context.get(), reinterpret_cast<uint8_t*>(signature.data()), nullptr, signature.size()) != 1) {
+    throw std::runtime_error("cannot sign a credential: OpenSSL's HMAC has failed");
+  }
+  return signature;
+}
+
 std::string SignWithKey(uint32_t key_id, const std::string& key, std::string_view purpose, std::string_view payload) {
   const std::string text = fmt::format("{}.{}", key_id, absl::WebSafeBase64Escape(std::string(payload)));
   const std::string input = fmt::format("{}.{}", purpose, text);
-  std::string signature(SHA256_DIGEST_LENGTH, '\0');
-  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), AsBytes(input).data(), input.size(),
-       reinterpret_cast<uint8_t*>(signature.data()), nullptr);
-  return text + "." + absl::WebSafeBase64Escape(signature);
+  return text + "." + absl::WebSafeBase64Escape(ComputeHmac(key, input));
 }
 
 void InsertKey(uint32_t key_id, const std::string& secret, KeyRing& ring) {
