@@ -7,5 +7,8 @@ endforeach()
 
 stripecast_add_web_page(dashboard GetDashboardAssets)
 target_link_libraries(stripecast-headend PRIVATE stripecast_web_dashboard)
-# A request makes many small allocations (journal/resume-bursts.md). Sanitizers have their own allocator.
-target_link_libraries(stripecast-headend PRIVATE $<$<CONFIG:Release>:jemalloc>)
+# A request makes many small allocations (journal/resume-bursts.md, journal/direct-delivery.md). Sanitizers have their
+# own allocator.
+foreach(server headend gateway)
+  target_link_libraries(stripecast-${server} PRIVATE $<$<CONFIG:Release>:jemalloc>)
+endforeach()
