@@ -65,7 +65,7 @@ void StreamLease::HoldStream(TimePoint end_time) {
   Broadcast(std::move(update), kGatewayLeaseInterval);
 }
 
-uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable) {
+uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time) {
   if (is_durable || unstored_position_) {
     position.set_id(++last_position_id_);
     unstored_position_ = position;
@@ -73,7 +73,9 @@ uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durab
   }
   proto::WatchUpdate update;
   *update.mutable_position() = position;
-  Broadcast(std::move(update), unstored_position_ ? 0s : kPositionBatchDelay);
+  // Within kGatewayLeaseInterval, the request for the next lease carries it.
+  const Duration delay = std::clamp(kPositionBatchDelay + spare_time, kPositionBatchDelay, kGatewayLeaseInterval);
+  Broadcast(std::move(update), unstored_position_ ? 0s : delay);
   return position.id();
 }
 

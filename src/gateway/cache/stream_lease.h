@@ -29,8 +29,9 @@ class StreamLease {
   // playback from other gateways.
   void HoldStream(TimePoint end_time);
   // Returns the argument for IsPositionStored, or 0 if the report is not durable. It is durable if `is_durable` is set
-  // or an earlier one is not stored yet.
-  uint64_t SendPosition(proto::PlayerPosition position, bool is_durable);
+  // or an earlier one is not stored yet. Any other report waits briefly for a shared message, and up to `spare_time`
+  // longer.
+  uint64_t SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time = 0s);
   // Returns whether that report or a later one is on a write quorum's disks, and stored_version() has a read quorum's.
   [[nodiscard]] bool IsPositionStored(uint64_t id) const;
 

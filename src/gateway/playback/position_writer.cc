@@ -46,7 +46,8 @@ Task<bool> PositionWriter::StoreLatestReport(RequestScope scope, const Rendition
   position.set_position_us(rendition.timeline.GetStartTime(unit).count());
   position.set_is_paused(report.state == PlayerState::kPaused);
   position.set_is_stopped(report.state == PlayerState::kStopped);
-  const uint64_t id = access_.lease()->SendPosition(std::move(position), /*is_durable=*/!has_played_on);
+  const uint64_t id = access_.lease()->SendPosition(std::move(position), /*is_durable=*/!has_played_on,
+                                                    rendition.timeline.GetEndTime(unit) - media_time - kSyncDelay);
   if (id == 0) co_return true;
   const Result<bool> is_stored = co_await AwaitQuorum(std::move(scope), id);
   if (is_stored.value_or(false) && (report.sequence || access_.GetStoredGeneration() <= sent_generation_))
