@@ -31,7 +31,7 @@ class RenditionMedia {
 
   [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
   [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
-  // Returns the init segment for the fragments of `track` that TrackExtractor returns.
+  // Returns the init segment for the packaged units of `track`.
   [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track, uint32_t video_timescale = 0) const;
 
  private:
@@ -40,25 +40,6 @@ class RenditionMedia {
 
   proto::MediaDescription description_;
   Movie movie_;  // Refers to `description_`.
-};
-
-// Converts the units of a rendition to one movie fragment for each track.
-class TrackExtractor {
- public:
-  // `media` must outlive the extractor. `video_timescale` is that of TrackPackager.
-  explicit TrackExtractor(const RenditionMedia& media, uint32_t video_timescale = 0);
-
-  // Returns a fragment for each track, which is empty if the unit has no sample of that track. MP4 video shares the
-  // memory of `unit_data`. Audio is copied, so that keeping it does not keep the whole unit.
-  Result<std::vector<BufferList>> ExtractTracks(UnitIndex unit, const Buffer& unit_data);
-  // Returns whether the last result lacks audio that starts in an earlier unit, which the extractor has not had.
-  [[nodiscard]] bool lacks_earlier_unit() const { return lacks_earlier_unit_; }
-
- private:
-  const RenditionMedia& media_;
-  uint32_t video_timescale_;
-  std::unique_ptr<UnitDemuxer> demuxer_;
-  bool lacks_earlier_unit_ = false;
 };
 
 }  // namespace stripecast

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "packaging/segmenter/rendition.h"
+#include "packaging/presentation.h"
 
 // What HLS and DASH both state about a track.
 namespace stripecast {

@@ -24,12 +24,6 @@ bool IsIdentifiable(const proto::MediaTrack& track) {
 PresentationFiles::PresentationFiles(Presentation presentation)
     : presentation_(std::move(presentation)), subtitles_(presentation_.ListSubtitles()) {}
 
-const SegmentList* PresentationFiles::FindTrack(TrackLocation location) const {
-  if (location.rendition >= presentation_.renditions.size()) return nullptr;
-  const auto& rendition = presentation_.renditions[location.rendition];
-  return rendition && location.track < rendition->tracks.size() ? &rendition->tracks[location.track] : nullptr;
-}
-
 bool PresentationFiles::HasSameAudio(TrackLocation audio, RenditionIndex rendition) {
   const auto [entry, is_new] = has_same_audio_.try_emplace({audio.rendition, audio.track, rendition});
   if (!is_new) return entry->second;

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "packaging/hls/hls_playlist.h"
-#include "packaging/segmenter/rendition.h"
+#include "packaging/presentation.h"
 
 namespace stripecast {
 
@@ -48,12 +48,6 @@ class PresentationFiles {
   // track.
   const std::vector<Segment>* FindSegments(const TrackName& name);
 
-  // Returns null if the presentation has no such track.
-  [[nodiscard]] const SegmentList* FindTrack(TrackLocation location) const;
-  [[nodiscard]] size_t subtitle_count() const { return subtitles_.size(); }
-
-  // Returns whether the units of `rendition` have the same fragments as `audio`, under the same track index.
-  bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);
   // Returns whether some rendition lacks a listed audio track.
   bool HasSeparateAudio();
   // Returns whether the lowest rendition lacks a listed audio track.
@@ -61,14 +55,15 @@ class PresentationFiles {
 
   // `file_name` is kHlsFileName or kDashFileName. `base_url` leads from the file's URL to the playback's directory.
   BufferList GetManifest(std::string_view file_name, std::string_view base_url);
-  // These require an existing track.
-  Buffer GetMediaPlaylist(TrackLocation location, SegmentNaming naming = SegmentNaming::kNumber);
-  Buffer GetSubtitleCues(uint32_t track);
 
  private:
   std::optional<FilePlan> PlanTrackFile(const TrackName& name, std::string_view file_name, SegmentNaming naming);
   std::optional<FilePlan> PlanSubtitleFile(size_t index, std::string_view file_name);
   FilePlan PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit, UnitIndex last_unit);
+  // Returns whether the units of `rendition` have the same fragments as `audio`, under the same track index.
+  bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);
+  Buffer GetMediaPlaylist(TrackLocation location, SegmentNaming naming);
+  Buffer GetSubtitleCues(uint32_t track);
   Buffer GetFile(const std::string& key, const std::function<std::string()>& write_file);
 
   Presentation presentation_;

@@ -160,7 +160,8 @@ Result<BufferList> PresentationFiles::AssembleFile(const FilePlan& plan, BufferL
 const std::vector<Segment>* PresentationFiles::FindSegments(const TrackName& name) {
   const std::optional<TrackLocation> location = presentation_.FindTrack(name);
   if (!location) return nullptr;
-  const std::vector<Segment>& segments = FindTrack(*location)->segments;
+  const std::vector<Segment>& segments =
+      presentation_.renditions[location->rendition]->tracks[location->track].segments;
   const auto* packaged = std::get_if<PackagedTrackName>(&name);
   if (packaged == nullptr || packaged->version != PackagingVersion::kCommonTimescale) return &segments;
   const auto [entry, is_new] = converted_segments_.try_emplace(name);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "auth/url_claims.pb.h"
-#include "packaging/segmenter/rendition.h"
+#include "packaging/presentation.h"
 
 // A segment's file name is its index in a list that the gateway computes, and another release may compute another list.
 // So a playback's token carries a SegmentIndex of each rendition, as it was listed when the playback started. With it,

@@ -10,8 +10,6 @@ namespace stripecast {
 namespace {
 
 constexpr uint32_t kStoredTrackId = 1;
-// A manifest has no empty unit, and players skip this box.
-constexpr std::string_view kEmptyUnit("\0\0\0\10free", 8);
 
 // Converts the times of `track` to the timescale of its stored units, and removes what describes its source.
 void ConvertTrack(TimescaleChange change, proto::MediaTrack& track) {
@@ -50,7 +48,7 @@ class UnitWriter {
     for (const TrackPackager& packager : packagers_) {
       std::vector<TrackFragment> fragments = JoinFragments(packager.PackageUnit(index, unit_fragments));
       for (TrackFragment& fragment : fragments) fragment.track_id = kStoredTrackId;
-      unit.tracks.push_back(fragments.empty() ? Buffer::CopyFrom(AsBytes(kEmptyUnit))
+      unit.tracks.push_back(fragments.empty() ? Buffer::CopyFrom(AsBytes(kEmptyTrackUnit))
                                               : WriteTrackUnit(index, fragments));
       unit_lengths_.push_back(unit.tracks.back().size());
     }

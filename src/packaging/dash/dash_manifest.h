@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "packaging/segmenter/rendition.h"
+#include "packaging/presentation.h"
 
 namespace stripecast {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "packaging/segmenter/rendition.h"
+#include "packaging/presentation.h"
 
 // HLS playlists (RFC 8216). Their URLs are relative and follow the routes in docs/players.md.
 namespace stripecast {
