@@ -106,9 +106,9 @@ paths:
     parameters:
       - *token
       - {name: track, in: path, required: true, schema: {type: string, examples: [9f86d081884c7d65, 0.1.1]}}
-      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt]}}
+      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt, map.json]}}
     get:
-      summary: Read a file that a manifest lists
+      summary: Read a file that a manifest lists, or the [segment map](loader-protocol.md#the-segment-map) of a track
       responses:
         "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
         default: *error

@@ -47,7 +47,7 @@ ambiguous for close steps, and is the server's own claim. So each rendition has 
 - **That request moves to the next gateway at once** after a connection error, as a browser does among a name's addresses. With
   the 1 s delay of segments, a quarter of the starts after the loss of one of four gateways would wait for the player, not the system.
 - **`http_tuned` times out after 1 s** and asks for the remainder. A gateway that answers reports meanwhile gets a second
-  attempt, because it may be failing over between nodes, and a move evicts it. This is `LoaderFetchPolicy`, which the real loader's rules are to replace.
+  attempt, because it may be failing over between nodes, and a move evicts it. [The loader's rules](loader.md) have since replaced that.
 - **A player's group is looked up only if a fault could excuse it:** with several groups, if stalls are allowed or the viewer reconnects. The lookup is a quorum read,
   which would otherwise count as server CPU time. The first rule left out reconnects and tried once, so one group's lost quorum excused wrong resumes in all.
 - **A viewer that leaves an unstopped stream in a shared account moves to an additional account.** The stream counts toward `max_streams`, so the next start would

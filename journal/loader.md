@@ -47,3 +47,28 @@ A gateway playback has a map too, because deadlines come from its times. Only a 
 
 `http_tuned` repeats the rules in C++, because 7,000 players cannot each have a JavaScript engine. `tests/browser/test_loader_requests.py` sends both through the same scripted faults, and compares their requests.
 It differs in two ways, which stand for the library above it: it does not give up after 30 s, and its seeks land on the start of a unit.
+
+## Results
+
+`tests/browser/test_loader_faults.py`: 4 Mbit/s video, a buffer of 6 s, a round trip of 80 ms, TLS, and a full group. Each playback has a kill, a pause of 4 s and a silence inside a response, once in
+the steady state and once in the second segment after a seek. Three or four playbacks shared four cores of a busy host, each with its own cluster, which slowed the starts. One run each; none froze or skipped.
+
+| Seconds to the first frame: the start; the longest seek | hls.js | dash.js | Shaka Player |
+|---|---|---|---|
+| 6 Mbit/s, faults of nodes | 3.5; 3.6 | 3.2; 4.4 | 3.3; 3.9 |
+| 6 Mbit/s, faults of gateways | 3.6; 3.9 | 3.7; 3.8 | 3.5; 3.7 |
+| 20 Mbit/s, faults of nodes | 3.1; 1.0 | 3.1; 1.3 | 2.4; 1.4 |
+| 20 Mbit/s, faults of gateways | 2.8; 1.2 | 2.9; 1.2 | 1.6; 0.8 |
+
+In the seek of 4.4 s, the alternate was still suspected from the previous fault, and the gateway did not yet honor `Range`.
+
+## What failed first
+
+| Symptom | Cause |
+|---|---|
+| Shaka Player froze without any fault, and each request came about 1 s late | The adapter gave URLs a scheme of its own in a request filter, but Shaka Player picks the plug-in before its filters have run. Every first attempt failed, and the retry worked. I first suspected its parsing of filler data; a profile was idle |
+| dash.js froze in steady-state faults | It adds a segment to its buffer before it compares that with the target, so a target of 4 s requested 2 s ahead. The web page had the same mistake |
+| Healthy nodes stayed suspected | The probe was a `HEAD` request for a real unit. For a packaged track, a node must reconstruct the unit to know its length, and a full group has no spare capacity for that. The probe now names a unit that does not exist |
+| dash.js never left a low rendition with long GOPs | The round trips between the units of a segment counted as transfer time |
+| A skip inside a buffer of 30 s froze for 12 s (found by reading, then reproduced) | The open request kept its distant deadline |
+| Position reports took a third of the servers' CPU time | One a second, although a position is stored as its unit. Now one in each unit |

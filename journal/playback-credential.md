@@ -91,26 +91,11 @@ A loader requests one unit in about 2 s from some node of the group, so that suf
 
 ## The segment map
 
-`GET /playbacks/TOKEN/maps/TRACK` returns this message as JSON. It is columnar, so that a film of 3,600 units takes about 40 kB before compression (estimated).
-
-```proto
-message SegmentMap {
-  string ticket = 1;              // The current one. It may be later than the token's.
-  uint32 group = 2;
-  uint64 group_version = 3;       // Nodes return it in Stripecast-Group-Version; a higher one makes the loader refresh.
-  repeated string node_urls = 4;  // By slot.
-  uint32 unavailable_slots = 5;   // A hint for the first value of `avoid`.
-  uint32 parity_count = 6;        // The most slots that `avoid` may name.
-  repeated uint32 unit_lengths = 7;  // Of the responses. They allow resuming, and detect a truncated one.
-  repeated uint32 holders = 8;       // The slot of each unit.
-  repeated uint32 alternates = 9;    // parity_count slots for each unit, in the order in which to ask them.
-  repeated uint32 segment_first_units = 10;  // Segment i is the units up to the next entry, in order.
-}
-```
+[The loader](loader.md#the-map) says how the built map differs from the first design, and [its protocol](../docs/loader-protocol.md#the-segment-map) has the fields.
 
 The map lists slots instead of a seed, so the loader computes no layout, and a new parity scheme needs no new loader. An alternate is the sender that `UnitPlanner` chooses for a reconstruction, so
 loaders and library viewers share chains. It has no checksums: the node verifies, TLS protects the rest, and a CRC-64 in JavaScript would cost a television more than it finds. A redirect for each
-segment was rejected in the probe, for its round trip. `segment_first_units` goes away once a segment's name states its unit range.
+segment was rejected in the probe, for its round trip.
 
 ## The record to come
 
