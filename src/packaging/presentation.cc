@@ -158,12 +158,10 @@ std::vector<TrackLocation> Presentation::ListAudioTracks() const {
     return UniteTracks(ListInterleavedTracks(*this, kVideoTrack + 1, count_tracks), get_key);
   }
   const TrackLists exported_audio = ListExportedAudio(*this);
-  const std::vector<TrackLocation> united_audio = UniteTracks(exported_audio, get_key);
-  std::vector<TrackLocation> locations;
+  std::vector<TrackLocation> locations = UniteTracks(exported_audio, get_key);
   for (TrackLocation location; location.rendition < renditions.size(); ++location.rendition) {
     const bool is_added = std::ranges::count(exported_audio | std::views::join, location) == 0;
-    if (!renditions[location.rendition]->IsVideo(0) && (is_added || std::ranges::count(united_audio, location) > 0))
-      locations.push_back(location);
+    if (is_added && !renditions[location.rendition]->IsVideo(0)) locations.push_back(location);
   }
   return locations;
 }

@@ -1,7 +1,6 @@
 #include "packaging/segmenter/rendition.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "base/checksum.h"
@@ -124,18 +123,21 @@ void SetStoredSizes(const proto::MediaTrack& track, std::span<Segment> segments)
 }
 
 SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale) {
-  const auto compute_bitrate = [timescale](uint64_t size, int64_t ticks) {
-    return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) * timescale / static_cast<double>(ticks)));
+  // An upper bound, for the durations as a playlist rounds them.
+  const auto compute_bitrate = [](uint64_t size, Duration duration) {
+    return static_cast<uint64_t>(8.0 * static_cast<double>(size) / ToSeconds(std::max(duration, 1us))) + 1;
   };
   SegmentList list{std::move(segments)};
   uint64_t total_size = 0;
+  Duration total_duration{};
   for (const Segment& segment : list.segments) {
-    const int64_t ticks = segment.end_ticks - segment.start_ticks;
-    list.max_duration = std::max(list.max_duration, ConvertTicksToDuration(ticks, timescale));
-    list.peak_bits_per_second = std::max(list.peak_bits_per_second, compute_bitrate(segment.size, ticks));
+    const Duration duration = ConvertTicksToDuration(segment.end_ticks - segment.start_ticks, timescale);
+    list.max_duration = std::max(list.max_duration, duration);
+    list.peak_bits_per_second = std::max(list.peak_bits_per_second, compute_bitrate(segment.size, duration));
     total_size += segment.size;
+    total_duration += duration;
   }
-  list.mean_bits_per_second = compute_bitrate(total_size, list.segments.back().end_ticks);
+  list.mean_bits_per_second = compute_bitrate(total_size, total_duration);
   list.end_time = ConvertTicksToDuration(list.segments.back().end_ticks, timescale);
   return list;
 }
