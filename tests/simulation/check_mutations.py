@@ -149,6 +149,20 @@ MUTATIONS = [
         r"!request.piece.is_parity() && \g<0>",
     ),
     Mutation(
+        "a wrong coefficient in a plan with Q",
+        "Continuity|Durability|Integrity|Liveness|Rebuild",
+        "src/erasure/reconstruction_plan.cc",
+        r"get_q_coefficient\(lost\.unit\) \^ own_multiple",
+        "get_q_coefficient(lost.unit)",
+    ),
+    Mutation(
+        "a position quorum that two faults can exhaust",
+        "Position",
+        "src/erasure/quorum_policy.h",
+        r"return (?=std::min\(GetMarkerWriteQuorum\(\) \+ 1)",
+        "return scheme_.HasQParity() ? 2 : ",
+    ),
+    Mutation(
         "no rollback detection from the nodes' stamps",
         "Durability|Rebuild|Position",
         "src/protocol/catalog_stamp.cc",

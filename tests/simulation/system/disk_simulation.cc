@@ -25,7 +25,8 @@ class DiskSimulation {
       : world_(world),
         random_(world.random()),
         group_size_(random_.DrawInteger(3, 8)),
-        cluster_(world, {.spare_count = 1, .headend = {.group_size = group_size_}}) {
+        parity_count_(group_size_ >= kMinDualParityGroupSize && random_.DrawBoolean(0.7) ? 2 : 1),
+        cluster_(world, {.spare_count = 1, .headend = {.group_size = group_size_, .parity_count = parity_count_}}) {
     for (uint64_t count = random_.DrawInteger(0, 3); count > 0; --count) cluster_.SaveTitle();
     for (SlotIndex slot = 0; slot < group_size_; ++slot) expected_files_.push_back(ReadShare(slot));
   }
@@ -37,12 +38,16 @@ class DiskSimulation {
       for (const SimulatedServer* node : cluster_.servers.ListServers("node")) {
         node->host().disk_mib_s = random_.DrawBoolean(0.7) ? kSlowDiskMibPerSecond : 500;
       }
-      (this->*random_.DrawElement(kEpisodes))(random_.DrawInteger(0, group_size_ - 1));
+      const auto run_episode = random_.DrawElement(kEpisodes);
+      const SlotIndex slot = random_.DrawInteger(0, group_size_ - 1);
+      (this->*run_episode)(slot);
+      if (parity_count_ > 1 && random_.DrawBoolean(0.8))
+        InjectSecondFault((slot + random_.DrawInteger(1, group_size_ - 1)) % group_size_);
       CheckRedundancy();
       world_.RunFor(kSettlingTime);
       CheckRedundancy();
     }
-    cluster_.GetHolder(random_.DrawInteger(0, group_size_ - 1)).Kill();
+    cluster_.servers.KillTolerableHolders(0);
     cluster_.library.CheckDurability();
   }
 
@@ -55,7 +60,7 @@ class DiskSimulation {
 
   void CheckRedundancy() {
     world_.RunFor(kReportDelay);
-    // One faulty slot loses nothing, so a report of damage is as wrong as an early report of full redundancy.
+    // Tolerated faults lose nothing, so a report of damage is as wrong as an early report of full redundancy.
     CheckInvariant(cluster_.WaitForRedundancy({"full", "damaged"}, kMaxRecoveryTime),
                    "Rebuild: the group did not regain full redundancy");
     for (SlotIndex slot = 0; slot < group_size_; ++slot) {
@@ -121,6 +126,13 @@ class DiskSimulation {
     if (random_.DrawBoolean()) RestartHolder(slot, 200ms);
   }
 
+  // The first slot is usually still being rebuilt or repaired.
+  void InjectSecondFault(SlotIndex slot) {
+    world_.RunFor(random_.DrawDuration({}, 1s));
+    if (random_.DrawBoolean()) return FailWritesOfRebuild(slot);
+    ShortenFiles(slot);
+  }
+
   void RestartHolder(SlotIndex slot, Duration delay) {
     world_.RunFor(delay);
     cluster_.GetHolder(slot).CutPower();
@@ -130,6 +142,7 @@ class DiskSimulation {
   SimulatedWorld& world_;
   Random& random_;
   uint32_t group_size_;
+  uint32_t parity_count_;
   DiskCluster cluster_;
   std::vector<DiskCluster::Files> expected_files_;  // By slot.
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/group_config.h"
 #include "tests/simulation/system/simulated_store.h"
 
 namespace stripecast {
@@ -61,12 +62,20 @@ void FaultInjector::StartEpisode(GroupIndex group) {
     spdlog::info("fault: group {} slot {}", group, slot);
     return *holders[slot];
   };
-  const auto faults = random_.DrawBoolean(0.25) ? GetDataFaults() : GetTransientFaults();
-  const auto end_time = std::make_shared<TimePoint>(world_.Now() + InjectFault(draw_node(), faults));
+  const auto draw_faults = [this] { return random_.DrawBoolean(0.25) ? GetDataFaults() : GetTransientFaults(); };
+  const auto faults = draw_faults();
+  SimulatedServer* const first_node = &draw_node();
+  const auto end_time = std::make_shared<TimePoint>(world_.Now() + InjectFault(*first_node, faults));
 
   // A later fault may hit the spare that has replaced the first node.
   const uint64_t extra_fault_count = random_.DrawBoolean(0.25) ? random_.DrawInteger(1, 3) : 0;
   const Duration window = *end_time - world_.Now() + (extra_fault_count > 0 ? 2s : 0s);
+  if (GetErasureScheme(cluster_.GetGroupConfig(group)).HasQParity() && random_.DrawBoolean(0.8)) {
+    Schedule(random_.DrawBoolean(0.3) ? 0s : random_.DrawDuration({}, window), [=, this] {
+      SimulatedServer& node = draw_node();
+      if (&node != first_node) *end_time = std::max(*end_time, world_.Now() + InjectFault(node, draw_faults()));
+    });
+  }
   if (extra_fault_count > 0) ++cluster_.outage_counts[group];
   for (uint64_t i = 0; i < extra_fault_count; ++i) {
     Schedule(random_.DrawDuration({}, window), [=, this] {

@@ -8,8 +8,9 @@ namespace stripecast {
 // Injects random faults until `end_time`.
 //
 // Each group goes through a sequence of episodes, and has recovered from one before the next starts. Most episodes have
-// one faulty node, which no viewer may notice. The others have several, and count as an outage of the group. Faults of
-// head-ends and etcd, a power loss on all servers, a deletion and a drain overlap with the episodes.
+// at most one faulty node for each parity, which no viewer may notice. The others have more, and count as an outage of
+// the group. Faults of head-ends and etcd, a power loss on all servers, a deletion and a drain overlap with the
+// episodes.
 class FaultInjector {
  public:
   FaultInjector(SimulatedCluster& cluster, IngestWorkload& library, TimePoint end_time);

@@ -23,6 +23,10 @@ ClusterPlan DrawPlan(Random& random) {
   plan.headend_count = random.DrawInteger(1, 3);
   plan.headend.group_size = plan.group_count == 6 ? 3 : random.DrawInteger(3, 5);
   plan.node.link_mbit = random.DrawBoolean() ? 1000 : 20;
+  if (plan.group_count == 2 && plan.headend.group_size == 5 && random.DrawBoolean(0.7)) {
+    plan.headend.group_size = kMinDualParityGroupSize;
+    plan.headend.parity_count = 2;
+  }
   return plan;
 }
 
@@ -166,10 +170,7 @@ void RunRollbackPhases(SimulatedWorld& world) {
   WaitForInvariant(world, [&] { return FindDegradedGroup(workload); });
   workload.CheckAcknowledgedChanges();
   WaitForInvariant(world, [&] { return FindLeakedFile(cluster, workload); });
-  for (const Json& group : workload.FetchGroups()) {
-    const auto holders = cluster.ListSlotHolders(group.at("group"));
-    world.random().DrawElement(holders)->Kill();
-  }
+  for (const Json& group : workload.FetchGroups()) cluster.KillTolerableHolders(group.at("group"));
   workload.CheckAcknowledgedChanges();
 }
 

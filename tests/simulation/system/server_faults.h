@@ -13,7 +13,7 @@ struct ServerFault {
 
 // Faults that lose no synced data.
 std::span<const ServerFault> GetTransientFaults();
-// Faults that lose data. A group survives only one at a time.
+// Faults that lose data. A group survives one at a time for each parity.
 std::span<const ServerFault> GetDataFaults();
 
 enum class Direction : uint8_t { kOutbound, kInbound, kBoth };

@@ -4,6 +4,7 @@
 
 #include "auth/credentials.h"
 #include "client/api/catalog_api.h"
+#include "protocol/group_config.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulated_store.h"
 
@@ -25,6 +26,11 @@ HeadendOptions DrawHeadendOptions(uint32_t group_size, Random& random) {
   if (random.DrawBoolean()) options.catalog.max_storage_overhead = 4;
   if (random.DrawBoolean()) options.catalog.reclaim_delay = 10s;
   if (random.DrawBoolean(0.2)) options.admission.reconstruction = random.DrawElement(kBaselines);
+  if (group_size >= kMinDualParityGroupSize && random.DrawBoolean(0.7)) {
+    options.parity_count = 2;
+    options.group_size += random.DrawBoolean(0.2) ? 4 : 0;
+    options.reserved_faults = random.DrawInteger(1, 2);
+  }
   return options;
 }
 
@@ -79,10 +85,11 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
   const uint32_t group_size = random_.DrawInteger(3, random_.DrawBoolean() ? 5 : 12);
   const uint32_t spare_count = random_.DrawInteger(0, 2);
   group_count_ = group_size <= 5 ? random_.DrawInteger(1, 2) : 1;
-  spdlog::info("{} groups of {} nodes, {} spares", group_count_, group_size, spare_count);
   const HeadendOptions headend_options = DrawHeadendOptions(group_size, random_);
+  spdlog::info("{} groups of {} nodes with {} parities, {} spares", group_count_, headend_options.group_size,
+               headend_options.parity_count, spare_count);
   StartHeadends(random_.DrawInteger(1, 3), headend_options);
-  StartNodes((group_count_ * group_size) + spare_count, DrawNodeOptions(random_));
+  StartNodes((group_count_ * headend_options.group_size) + spare_count, DrawNodeOptions(random_));
   FormGroups();
 }
 
@@ -125,6 +132,15 @@ std::vector<SimulatedServer*> SimulatedCluster::ListSlotHolders(GroupIndex group
 const proto::GroupConfig& SimulatedCluster::GetGroupConfig(GroupIndex group) {
   ReadGroupConfigs();
   return group_configs_.at(group);
+}
+
+void SimulatedCluster::KillTolerableHolders(GroupIndex group) {
+  std::vector<SimulatedServer*> holders = ListSlotHolders(group);
+  for (uint32_t count = GetErasureScheme(GetGroupConfig(group)).parity_count(); count > 0; --count) {
+    SimulatedServer* const holder = random_.DrawElement(holders);
+    holder->Kill();
+    std::erase(holders, holder);
+  }
 }
 
 void SimulatedCluster::DrainGroup() {

@@ -68,6 +68,8 @@ class SimulatedCluster {
   std::vector<SimulatedServer*> ListSlotHolders(GroupIndex group);
   const proto::GroupConfig& GetGroupConfig(GroupIndex group);
 
+  // Kills as many random holders of `group` as it has parities.
+  void KillTolerableHolders(GroupIndex group);
   // Moves the titles and positions of a random group to the others.
   void DrainGroup();
   void EraseMetadata();

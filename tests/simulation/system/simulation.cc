@@ -58,8 +58,7 @@ void RunPhases(SimulatedWorld& world, int viewer_count) {
     cluster.WaitForGroupStatus(
         group, [](const Json& status) { return status.at("admitted_viewers") == 0; }, [&] { is_idle = true; });
     CheckInvariant(world.RunUntil([&] { return is_idle; }, kMaxRecoveryTime), "Admission: a reservation has leaked");
-    const auto holders = cluster.ListSlotHolders(group);
-    world.random().DrawElement(holders)->Kill();
+    cluster.KillTolerableHolders(group);
   }
   library.CheckDurability();
 }
