@@ -97,7 +97,7 @@ class Nginx(Peer):
 
 
 class Minio(Peer):
-    """One erasure set with one parity shard, and timeouts of 1 s instead of 20 to 30 s for a silent node."""
+    """One erasure set with the scenario's parities, and timeouts of 1 s instead of 20 to 30 s for a silent node."""
 
     # A shorter timeout ends a request that is waiting for the silent node's shard, and the retry waits for it again.
     progress_timeout_s = 2.5
@@ -116,7 +116,7 @@ class Minio(Peer):
             "GOMAXPROCS=4",
             "MINIO_ROOT_USER=benchmark",
             f"MINIO_ROOT_PASSWORD={self.password}",
-            "MINIO_STORAGE_CLASS_STANDARD=EC:1",
+            f"MINIO_STORAGE_CLASS_STANDARD=EC:{self.configurator.parity_count}",
             "MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
             *(f"MINIO_{name}=off" for name in ("UPDATE", "CALLHOME_ENABLE", "BROWSER", "API_ODIRECT")),
             "MINIO_SCANNER_SPEED=slowest",

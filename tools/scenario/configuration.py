@@ -45,6 +45,7 @@ def list_listen_settings(server: Server) -> Settings:
 class Configurator:
     def __init__(self, shape: ClusterShape, options: RunOptions, directory: Path) -> None:
         self._shape = shape
+        self.parity_count = shape.parity_count
         self._options = options
         self._directory = directory
         self._key_file = directory / KEY_FILE_NAME

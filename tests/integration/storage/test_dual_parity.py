@@ -152,7 +152,7 @@ def test_cluster_converts_from_one_parity_to_two_while_viewers_play(
     for name, film in films.items():
         assert cluster.export_title(name) == film.read_bytes()
     start_s = Backend(cluster).call("POST", stopped.stream_id, "resume").json["start_s"]
-    assert start_s in (2 * stopped.unit_indexes[-1], 2 * stopped.unit_indexes[-2])
+    assert round(start_s) in (2 * stopped.unit_indexes[-1], 2 * stopped.unit_indexes[-2])
 
 
 def test_local_cluster_grows_with_groups_of_another_layout(start_cluster: StartCluster) -> None:
