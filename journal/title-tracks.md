@@ -131,6 +131,14 @@ and the viewer needs no timeline of the audio. It verifies each part, and `Track
 The first unit after a seek also gets the audio unit that is playing at its start; without that, up to 2 s were silent. The audio has no prefix XOR, which would need a second sum
 and a second mirror level in the schedule. At 128 kbit/s beside 4 Mbit/s, that raises the price by 1% to 2%.
 
+| 250 viewers of 4 Mbit/s on eight nodes with TLS, on three cores of a busy host | Interleaved | Tracks |
+|---|---|---|
+| The nodes' cores with one audio track, in three alternate runs | 0.336, 0.340, 0.325 | 0.349, 0.364, 0.350: 4% to 8% more |
+| Egress with one language | 1,043 to 1,045 Mbit/s | 1,044 to 1,046 Mbit/s |
+| Egress with eight, in one run | 1,273 Mbit/s | 1,039 Mbit/s |
+
+Tracks add one read and one write for each unit. Sharing the write with the video's last slice was not tried.
+
 ## The default export
 
 It is frozen, because `sha256` covers it. [The format](../docs/formats/tracks.md) has the layout: the merged headers of `export_tracks`, then their units by time, with new track ids and sequence numbers.

@@ -42,7 +42,10 @@ Result<ManifestFile> ManifestFile::Parse(const Buffer& bytes) {
 
 Buffer ManifestFile::Serialize() const {
   std::string file = EncodeFileHeader(kFormat, GetErasureScheme(replica).HasQParity() ? kDualParityVersion : 1);
-  AppendRecord(replica.SerializeAsString(), file);
+  // An ingest does not know a track's index yet. A rebuilt file omits it too, so that all slots have the same bytes.
+  proto::ReplicaInfo stored_replica = replica;
+  if (replica.has_track()) stored_replica.set_track(0);
+  AppendRecord(stored_replica.SerializeAsString(), file);
   AppendRecord(AsText(manifest.span()), file);
   return Buffer::CopyFrom(AsBytes(file));
 }

@@ -34,7 +34,7 @@ class DiskCluster {
   void StartScrub(SlotIndex slot, const std::string& path);
 
   SimulatedCluster servers;
-  IngestWorkload library{servers};
+  IngestWorkload library{servers, /*draws_tracks=*/true};
 
  private:
   SimulatedWorld& world_;
