@@ -29,10 +29,22 @@ const GroupView* FindRestoredGroup(const CatalogContext& context, GroupIndex ind
   return group != nullptr && context.IsRestored(*group) ? group : nullptr;
 }
 
+// The plan knows only the damage that the catalog has recorded, and the nodes report it earlier.
+bool HasIntactSources(const CatalogContext& context, const proto::TitleRecord& title, GroupIndex target) {
+  PartSet missing_parts = GetStoredParts(title);
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const uint32_t part = GetPartIndex(replica);
+    if (!missing_parts.test(part) || !IsActive(replica)) continue;
+    if (replica.info().group() == target || (IsServing(replica) && context.IsIntact(replica)))
+      missing_parts.reset(part);
+  }
+  return missing_parts.none();
+}
+
 void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica,
                  CatalogStore::Draft& draft) {
   const GroupView* group = FindRestoredGroup(context, index);
-  if (group == nullptr || group->config.is_draining()) return;
+  if (group == nullptr || group->config.is_draining() || !HasIntactSources(context, draft.title, index)) return;
   draft.conditions.push_back(MakeDrainCondition(group->config));
   StartCopy(draft.title, group->config, replaced_replica, context.GetReplicaIdGenerator());
 }
@@ -262,14 +274,6 @@ void ReplicaPlanner::RecordActions(std::vector<PolicyAction> actions, Completion
 }
 
 void ReplicaPlanner::RecordMove(const CopyMove& move, Completion<> done) {
-  // The plan knows only the damage that the catalog has recorded, and the nodes report it earlier.
-  const proto::TitleRecord& title = *context_.store.FindById(move.title_id);
-  const auto has_new_damage = [this](const proto::ReplicaRecord& replica) {
-    return IsServingUndamaged(replica) && !context_.IsIntact(replica);
-  };
-  if (move.source && move.target && GetCopy(title, *FindReplica(title, *move.source)).GetParts(has_new_damage).any()) {
-    return done({});
-  }
   UpdateTitle(move.title_id, std::bind_front(ApplyMove, std::cref(context_), move), std::move(done));
 }
 

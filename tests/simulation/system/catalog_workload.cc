@@ -35,6 +35,7 @@ CatalogWorkload::CatalogWorkload(SimulatedCluster& cluster)
     }));
     clients_.AddTask(RepeatStep(2s, [this, name] { return ReadTitle(name); }));
   }
+  clients_.AddTask(RepeatStep(6s, [this] { return tracks_.ChangeTracks(); }));
   clients_.AddTask(RepeatStep(4s, [this] { return UseStream(); }));
   if (random_.DrawBoolean(0.8)) clients_.AddTask(RepeatStep(8s, [this] { return ChangeGroups(); }));
   if (random_.DrawBoolean()) clients_.AddTask(RepeatStep(30s, [this] { return ReplaceNode(); }));
@@ -183,17 +184,26 @@ Json CatalogWorkload::FetchGroups() {
 
 std::set<ReplicaId> CatalogWorkload::FetchReplicaIds() {
   std::set<ReplicaId> ids;
-  for (const auto& entry : possible_contents_) {
-    const auto location =
-        world_.Await<proto::TitleLocation>([&](auto done) { catalog_.LocateTitle(entry.first, done); });
+  std::vector<std::string> names{TrackWorkload::kTitleName};
+  for (const auto& entry : possible_contents_) names.push_back(entry.first);
+  for (const std::string& name : names) {
+    const auto location = world_.Await<proto::TitleLocation>([&](auto done) { catalog_.LocateTitle(name, done); });
     if (!location) continue;
     for (const auto& replica : location->replicas()) ids.insert(ReplicaId{replica.replica().replica_id()});
   }
   return ids;
 }
 
+std::string CatalogWorkload::FindMissingCopy() {
+  const auto is_active = [](const Json& group) { return group.at("is_draining") == false; };
+  const Json groups = FetchGroups();
+  const size_t active_count = std::count_if(groups.begin(), groups.end(), is_active);
+  return active_count == 0 ? "" : tracks_.FindMissingCopy(std::min<size_t>(active_count, 2));
+}
+
 void CatalogWorkload::CheckAcknowledgedChanges() {
   CheckTitles();
+  tracks_.CheckTracks();
   for (const Json& group : FetchGroups()) {
     const GroupIndex index = group.at("group");
     CheckInvariant(!removed_groups_.contains(index), "Durability: group {} exists after its removal", index);

@@ -7,11 +7,13 @@
 #include "ingest/title_client.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
+#include "tests/simulation/system/track_workload.h"
 
 namespace stripecast {
 
-// Concurrent clients that replace, delete and read titles, admit and revoke streams, replace nodes, and drain, remove
-// and add groups. It records what was acknowledged; a request that failed may or may not have taken effect.
+// Concurrent clients that replace, delete and read titles, change tracks, admit and revoke streams, replace nodes, and
+// drain, remove and add groups. It records what was acknowledged; a request that failed may or may not have taken
+// effect.
 class CatalogWorkload {
  public:
   // Runs the simulation until the titles that never change are saved, and starts the clients.
@@ -25,6 +27,8 @@ class CatalogWorkload {
   // Each runs the simulation until it has the answer.
   Json FetchGroups();
   std::set<ReplicaId> FetchReplicaIds();
+  // See TrackWorkload.
+  std::string FindMissingCopy();
 
  private:
   struct Stream {
@@ -54,6 +58,7 @@ class CatalogWorkload {
   CatalogApi catalog_{*headends_};
   std::list<SyntheticTitle> contents_;
   std::unique_ptr<TitleClient> titles_;
+  TrackWorkload tracks_{cluster_, process_, *headends_, *titles_};
 
   // For each name, the content of the last acknowledged change and of the failed ones after it. Null means no title.
   std::map<std::string, std::set<const SyntheticTitle*>> possible_contents_;

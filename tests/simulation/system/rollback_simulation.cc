@@ -169,6 +169,7 @@ void RunRollbackPhases(SimulatedWorld& world) {
 
   WaitForInvariant(world, [&] { return FindDegradedGroup(workload); });
   workload.CheckAcknowledgedChanges();
+  WaitForInvariant(world, [&] { return workload.FindMissingCopy(); });
   WaitForInvariant(world, [&] { return FindLeakedFile(cluster, workload); });
   for (const Json& group : workload.FetchGroups()) cluster.KillTolerableHolders(group.at("group"));
   workload.CheckAcknowledgedChanges();
