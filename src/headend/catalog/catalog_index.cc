@@ -40,6 +40,7 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
     GroupContents& group = groups_[replica.info().group()];
     if (FindTitle(group.pending_marker_titles, previous_id) == &entry.title)
       group.pending_marker_titles.erase(previous_id);
+    group.titles_by_sequence.erase(entry.sequence);
     if (FindByReplica(id) != &entry.title) continue;
     group.replicas.erase(id);
     group.damaged_replicas.erase(id);
@@ -72,7 +73,7 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);
     GroupContents& group = groups_[replica.info().group()];
-    group.replicas[id] = &entry.title;
+    group.replicas[id] = group.titles_by_sequence[sequence] = &entry.title;
     replicas_[id] = {&entry.title, &replica};
     if (replica.is_damaged()) group.damaged_replicas.insert(id);
     if (replica.pending_marker_revision() != 0)

@@ -15,6 +15,8 @@ namespace stripecast {
 // The catalog's replicas in one group. Byte counts are over all slots.
 struct GroupContents {
   absl::btree_map<ReplicaId, const proto::TitleRecord*> replicas;
+  // By Entry::sequence, which rises with each change.
+  absl::btree_map<uint64_t, const proto::TitleRecord*> titles_by_sequence;
   std::set<ReplicaId> damaged_replicas;
   // The titles with a marker that a node of the group may lack. After a restore, that is all of them.
   absl::btree_map<TitleId, const proto::TitleRecord*> pending_marker_titles;

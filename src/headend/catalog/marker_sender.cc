@@ -12,9 +12,13 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 constexpr int kMaxMarkersPerRequest = 256;
-// Both are for one group.
+// The groups with pending markers share these in each call. A title takes about 8 µs, and all are pending while a node
+// looks dead. A limit for each group alone would then make a slow head-end slower, until it loses its groups.
 constexpr size_t kMaxScannedTitleCount = 1024;
-constexpr size_t kMaxActiveTitleCount = 64;
+constexpr size_t kMaxActiveTitleCount = 256;
+// For one group.
+constexpr size_t kMinWindowSize = 4;
+constexpr size_t kMaxWindowSize = 64;
 // Less than one transaction, so that a user's update never queues behind a backlog of receipts.
 constexpr size_t kMaxRecordingCount = 60;
 
@@ -90,16 +94,19 @@ void MarkerSender::SendPendingMarkers() {
   if (!context_.store.state().is_complete()) return;
   // The groups take turns in recording their receipts.
   const auto& groups = context_.cluster.GetGroups();
+  const size_t group_count = std::ranges::count_if(groups, [&](const auto& item) { return has_work(item.first); });
   auto group = groups.upper_bound(last_recording_group_);
   for (size_t count = groups.size(); count > 0; --count, ++group) {
     if (group == groups.end()) group = groups.begin();
-    if (has_work(group->first)) SendGroupMarkers(group->second);
+    if (has_work(group->first)) SendGroupMarkers(group->second, group_count);
   }
 }
 
 // The scan is circular, and the next one starts at the first active title. So those that only a dead node lacks, which
 // stay pending, do not hide the others.
-void MarkerSender::SendGroupMarkers(const GroupView& group) {
+void MarkerSender::SendGroupMarkers(const GroupView& group, size_t group_count) {
+  const size_t window_size = std::clamp(kMaxActiveTitleCount / group_count, kMinWindowSize, kMaxWindowSize);
+  const size_t scan_size = std::max(kMaxScannedTitleCount / group_count, window_size);
   const auto& titles = context_.store.index().GetGroupContents(group.config.group()).pending_marker_titles;
   GroupDeliveries& deliveries = deliveries_[group.config.group()];
   if (deliveries.by_title.size() > 2 * titles.size()) {
@@ -108,8 +115,7 @@ void MarkerSender::SendGroupMarkers(const GroupView& group) {
   Requests requests;
   size_t active_count = 0;
   auto title = titles.lower_bound(deliveries.next_title_id);
-  for (size_t count = std::min(titles.size(), kMaxScannedTitleCount); count > 0 && active_count < kMaxActiveTitleCount;
-       --count, ++title) {
+  for (size_t count = std::min(titles.size(), scan_size); count > 0 && active_count < window_size; --count, ++title) {
     if (title == titles.end()) title = titles.begin();
     if (active_count == 0) deliveries.next_title_id = title->first;
     if (AdvanceTitle(group, *title->second, requests)) ++active_count;
@@ -123,13 +129,17 @@ void MarkerSender::SendGroupMarkers(const GroupView& group) {
 
 bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord& title, Requests& requests) {
   auto& deliveries = deliveries_[group.config.group()].by_title[TitleId{title.title_id()}];
-  has_unconfirmed_title_ |= !IsConfirmed(title);
+  if (!IsConfirmed(title)) {
+    has_unconfirmed_title_ = true;
+    return false;
+  }
   std::vector<const proto::ReplicaRecord*> replicas;
   std::vector<Receipt> receipts;
   SlotMask lacking_slots = 0;
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const uint64_t revision = replica.pending_marker_revision();
-    if (replica.info().group() != group.config.group() || revision == 0 || !IsSendable(title, replica)) continue;
+    if (replica.info().group() != group.config.group() || revision == 0) continue;
+    if (!IsServing(replica) && !IsSendable(title, replica)) continue;
     replicas.push_back(&replica);
     Delivery& delivery = deliveries[GetReplicaId(replica)];
     if (delivery.revision != revision) delivery = {revision};

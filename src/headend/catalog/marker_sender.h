@@ -23,7 +23,7 @@ class MarkerSender {
   [[nodiscard]] bool NeedsConfirmation() const;
 
   // Sends each node of the owned groups the pending markers that it has not acknowledged. Call it periodically.
-  // The work of one call is bounded for each group, so a backlog delays neither heartbeats nor other updates for long.
+  // The work of one call is bounded, so a backlog delays neither heartbeats nor other updates for long.
   void SendPendingMarkers();
 
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
@@ -56,7 +56,8 @@ class MarkerSender {
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.
   Task<> SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving);
-  void SendGroupMarkers(const GroupView& group);
+  // `group_count` groups share the work of one call.
+  void SendGroupMarkers(const GroupView& group, size_t group_count);
   // Adds the pending markers of `title` to `requests`, or records their delivery. Returns whether the title now waits
   // for a node that answers or for etcd.
   bool AdvanceTitle(const GroupView& group, const proto::TitleRecord& title, Requests& requests);

@@ -29,6 +29,11 @@ struct TitleCopy {
   std::vector<const proto::ReplicaRecord*> replicas;
 };
 
+// A title's record must fit in half a transaction of etcd, and a replica takes about 70 bytes of it. Only a move, which
+// frees as many, may add replicas beyond this limit.
+constexpr int kMaxReplicaCount = 6000;
+inline bool MayAddReplicas(const proto::TitleRecord& title) { return title.replicas_size() < kMaxReplicaCount; }
+
 // Returns the copies of a published `version`, complete or not, in the order of their creation.
 std::vector<TitleCopy> ListCopies(const proto::TitleRecord& title, uint64_t version);
 

@@ -105,7 +105,8 @@ bool MayBeReinstated(const proto::TitleRecord& title, const proto::ReplicaRecord
 }
 
 bool IsReinstatementPending(const proto::TitleRecord& title) {
-  return std::ranges::any_of(title.replicas(), std::bind_front(MayBeReinstated, std::cref(title)));
+  return title.lost_version() != 0 &&
+         std::ranges::any_of(title.replicas(), std::bind_front(MayBeReinstated, std::cref(title)));
 }
 
 Result<> CheckCurrentVersionIsKnown(const proto::TitleRecord& title) {

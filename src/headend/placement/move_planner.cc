@@ -94,14 +94,15 @@ class MovePlanner {
         ReuniteParts(placement);
       } else if (!std::ranges::all_of(placement.copies(), is_complete)) {
         for (const TitleCopy& copy : placement.copies()) SettleCopy(placement, copy);
-      } else if (const auto target = placement.ChooseTarget()) {
+      } else if (const auto target = placement.ChooseTarget(); target && MayAddReplicas(placement.title())) {
         PlanArrival(placement, *target);
       }
     }
   }
 
   [[nodiscard]] bool CanComplete(const TitlePlacement& placement, const TitleCopy& copy) const {
-    return groups_.contains(copy.group) && groups_.at(copy.group).accepts_copies && placement.HasRoom(copy.group);
+    return groups_.contains(copy.group) && groups_.at(copy.group).accepts_copies && placement.HasRoom(copy.group) &&
+           MayAddReplicas(placement.title());
   }
 
   // Completes the largest copy that has room, or else starts a new one.

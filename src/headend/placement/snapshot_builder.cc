@@ -127,6 +127,8 @@ TitleSnapshot* SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
     has_serving_copy |= copy.GetParts(IsServing).any();
   }
   if (!has_serving_copy) return nullptr;
+  const size_t free_count = std::max(kMaxReplicaCount - title.replicas_size(), 0);
+  added.max_copy_count = added.copies.size() + (free_count / added.parts.size());
   title_indexes_[id] = snapshot_.titles.size();
   return &snapshot_.titles.emplace_back(std::move(added));
 }

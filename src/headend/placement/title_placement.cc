@@ -78,6 +78,7 @@ PartSet TitlePlacement::GetMissingParts(const TitleCopy* copy) const {
 }
 
 size_t TitlePlacement::CountPossibleTargets() const {
+  if (!MayAddReplicas(title_)) return 0;
   return std::ranges::count_if(groups_ | std::views::keys, [this](GroupIndex group) {
     return IsCandidate(group) && HasRoom(group) && HasSources(group);
   });

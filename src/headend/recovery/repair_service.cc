@@ -13,6 +13,21 @@ constexpr size_t kMaxConcurrentUpdates = 256;
 constexpr Duration kDamageRecordTimeout = 3s;
 constexpr Duration kDamageCheckInterval = 50ms;
 
+// Returns the replicas in `group` of the titles that have changed since `known_sequence`, or nullopt if they fill more
+// than a page.
+std::optional<decltype(GroupContents::replicas)> ListChangedReplicas(const CatalogIndex& index, GroupIndex group,
+                                                                     uint64_t known_sequence) {
+  const auto& titles = index.GetGroupContents(group).titles_by_sequence;
+  decltype(GroupContents::replicas) replicas;
+  for (auto title = titles.upper_bound(known_sequence); title != titles.end(); ++title) {
+    for (const proto::ReplicaRecord& replica : title->second->replicas()) {
+      if (replica.info().group() == group) replicas[GetReplicaId(replica)] = title->second;
+    }
+    if (std::cmp_greater(replicas.size(), kMarkerPageSize)) return std::nullopt;
+  }
+  return replicas;
+}
+
 }  // namespace
 
 RepairService::RepairService(const CatalogContext& context, RollbackDetector& detector,
@@ -85,7 +100,8 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
   uint64_t listed_sequence = detector_.GetConfirmedSequence();
   proto::MarkerPage page;
   int scanned_count = 0;
-  const auto& replicas = index.GetGroupContents(request.group()).replicas;
+  const auto changed_replicas = ListChangedReplicas(index, request.group(), known_sequence);
+  const auto& replicas = changed_replicas ? *changed_replicas : index.GetGroupContents(request.group()).replicas;
   for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
     const auto& [id, title] = *it;
     if (++scanned_count > kMarkerPageSize) {
@@ -93,7 +109,7 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
       break;
     }
     const uint64_t sequence = index.entries().at(title->name()).sequence;
-    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    const proto::ReplicaRecord& replica = *index.FindReplica(id).record;
     if (sequence <= known_sequence || IsWriting(replica)) continue;
     if (marker_sender_.IsSendable(*title, replica)) {
       *page.add_markers() = MakeMarker(*title, replica);

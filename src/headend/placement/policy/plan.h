@@ -56,8 +56,9 @@ inline bool IsUsable(const CopySnapshot& copy) {
   return std::ranges::count(copy.replicas, ReplicaSnapshot::State::kUnusable, &ReplicaSnapshot::state) == 0;
 }
 
-// Returns whether each part has a usable replica, so that a further copy can be made.
-inline bool HasSources(const TitleSnapshot& title) {
+// Returns whether the title has room for a further copy, and a usable replica of each part.
+inline bool CanBeCopied(const TitleSnapshot& title) {
+  if (title.copies.size() >= title.max_copy_count) return false;
   return std::ranges::all_of(std::views::iota(size_t{0}, title.parts.size()), [&](size_t part) {
     return std::ranges::any_of(title.copies, [&](const CopySnapshot& copy) {
       return copy.replicas[part].state != ReplicaSnapshot::State::kUnusable;

@@ -57,7 +57,7 @@ std::optional<Candidate> ChooseCopy(const Plan& plan) {
       if (utilization <= limit || value <= 0) continue;
       if (best && std::pair(utilization, value) <= std::pair(best->source_utilization, best->value)) continue;
       std::optional<CopySnapshot> copy = ChooseTarget(plan, title, title.copies[i]);
-      if (!copy || utilizations[copy->group] > utilization * (1 - kMinImbalance) || !HasSources(title)) continue;
+      if (!copy || utilizations[copy->group] > utilization * (1 - kMinImbalance) || !CanBeCopied(title)) continue;
       best = Candidate{index, i, std::move(*copy), utilization, value};
     }
   }

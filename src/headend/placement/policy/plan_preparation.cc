@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <utility>
 
 #include "headend/placement/policy/plan.h"
 
@@ -87,7 +88,7 @@ class PreparationPlanner {
     if (!level) return 0;
     const GroupSnapshot& group = snapshot_.groups[index];
     const CopySnapshot* copy = FindCopy(index);
-    if (copy != nullptr ? !IsUsable(*copy) : !has_sources_) return std::nullopt;
+    if (copy != nullptr ? !IsUsable(*copy) : !can_be_copied_) return std::nullopt;
     uint64_t byte_count = 0;
     for (size_t part = 0; part < title_.parts.size(); ++part) {
       const uint32_t part_level = GetPartLevel(index, part, *level);
@@ -104,7 +105,7 @@ class PreparationPlanner {
     for (GroupIndex group = 0; group < levels_.size(); ++group) {
       const Level level = levels_[group];
       const uint32_t max_level = snapshot_.groups[group].level_costs.size() - 1;
-      if (level == max_level) continue;
+      if (level == max_level || (!level && copy_count_ >= title_.max_copy_count)) continue;
       uint32_t next_level = 0;
       if (level) next_level = plan_.settings.has_full_mirrors_only ? max_level : *level + 1;
       const auto is_refused = [&](const auto& refusal) {
@@ -118,8 +119,9 @@ class PreparationPlanner {
       best_value = value;
       best_step = {group, next_level};
     }
-    if (best_value > 0) levels_[best_step.first] = best_step.second;
-    return best_value > 0;
+    if (best_value <= 0) return false;
+    if (!std::exchange(levels_[best_step.first], best_step.second)) ++copy_count_;
+    return true;
   }
 
   // Returns the number of replicas that are not complete yet. One that is busy gets its further layers from a later
@@ -146,7 +148,8 @@ class PreparationPlanner {
   const Preparation& preparation_;
   TitleSnapshot& title_;
   uint64_t largest_bytes_ = std::ranges::max_element(title_.parts, {}, &PartSnapshot::data_bytes)->data_bytes;
-  bool has_sources_ = HasSources(title_);
+  bool can_be_copied_ = CanBeCopied(title_);
+  size_t copy_count_ = title_.copies.size();  // As planned so far.
   std::vector<double> other_utilizations_ = plan_.current_utilizations;
   std::vector<Level> levels_;  // As planned so far, by group.
 };

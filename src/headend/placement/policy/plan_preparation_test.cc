@@ -44,6 +44,11 @@ TEST_F(PreparationTest, CountsNeitherAFullDiskNorTheCapacityThatOtherTitlesUse) 
   EXPECT_THAT(Prepare(1000), FieldsAre(85 + 50, ElementsAre(0, 2), 2, 0));
 }
 
+TEST_F(PreparationTest, MakesNoMoreCopiesThanTheRecordHolds) {
+  snapshot.titles[0].max_copy_count = 2;
+  EXPECT_THAT(Prepare(1000), FieldsAre(170, ElementsAre(0, 1), 2, 0));
+}
+
 TEST_F(PreparationTest, RepeatsNothingThatAFullDiskHasRefused) {
   snapshot.preparations = {{0, 1000, 10, {{0, 2}, {1, 0}, {2, 1}}}};
   EXPECT_THAT(PlanForDemand({}, snapshot),

@@ -77,6 +77,8 @@ struct TitleSnapshot {
   bool is_protected = false;
   // It keeps at least this many copies.
   uint32_t min_copy_count = 1;
+  // Its record has room for this many copies.
+  size_t max_copy_count = SIZE_MAX;
 };
 
 // An audience that an operator has announced for one title.
