@@ -50,6 +50,8 @@ include their headers; only stored tracks are joined. And FFmpeg 5.1 seemed unab
 
 ## Catalog and markers
 
+This is built; [copies](title-copies.md) has what changed on the way.
+
 A node knows a replica, a manifest and one `RenditionInfo`, which it finds in one function, `GetMarkerRendition`. So a track is stored
 exactly as a rendition is today, and no file format of a node changes.
 
@@ -72,7 +74,7 @@ message TrackRevision {
 message TitleInfo {
   repeated RenditionInfo renditions = 4;       // Stays the API's summary of each export.
   repeated TrackInfo tracks = 5;               // Append only; at most 256. Empty for an interleaved version.
-  repeated TrackRevision track_revisions = 6;  // The current one last; earlier ones while a stream reserves them.
+  repeated TrackRevision track_revisions = 6;  // The current one last. None is pruned.
 }
 message RenditionInfo { repeated uint32 export_tracks = 14; }  // The video, then the audio of its source.
 message ReplicaInfo { optional uint32 track = 8; }             // If present, it replaces `rendition`.
@@ -85,7 +87,7 @@ message ReplicaInfo { optional uint32 track = 8; }             // If present, it
 - A **marker** has the revisions and its own `TrackInfo`; the other entries of `tracks` are empty. An entry takes about 300 bytes, so
   the 14 markers of six renditions and eight languages would otherwise take 59 kB on each node instead of 4 kB. A restore unites the entries, and takes
   the revisions from the marker with the highest `revision`. A track change raises that, and is acknowledged after a marker quorum, like a publish.
-- A removed track's replicas retire, and are deleted when no entry of `track_revisions` lists it. Its index is not used again.
+- A removed track's replicas retire, and are deleted when no reservation covers them. Its index is not used again.
 - `Ticket.track_mask` ([credential](playback-credential.md)) has a bit for each index in `tracks`.
 
 | Option | Result |
@@ -189,7 +191,6 @@ its own group. Stream records with `lower_renditions` in another group lose thos
 
 | Part | Files | Work |
 |---|---|---|
-| 1. Catalog and placement | `protocol/catalog*.proto`, `headend/{catalog,placement,recovery}`, `node/storage/marker_log.cc` | The messages above, which land first. Copies, reuniting, revisions, restore, the routes for track changes |
 | 2. Ingest and commands | `ingest`, `cli` but `play`, `media/demux/package`, `media/tracks` | Uploading the units of `TrackSplitter` and discarding a first pass, audio and subtitles without video, export, backups, `tracks`, `titles convert`, `key_systems` and HLS keys, encrypted periods |
 | 3. Streams and the viewer | `auth`, `headend/{admission,streams}`, `protocol/viewer.proto`, `node/{push,positions}`, `client`, `play`, `tools/load` | Delete streams that span groups. Masks, prices, subscriptions with several tracks |
 | 4. Gateway | `gateway`, `packaging`, `web` | A `Presentation` of tracks, the new names, key signalling, the browser tests with ClearKey |

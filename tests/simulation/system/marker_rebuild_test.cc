@@ -40,8 +40,9 @@ TEST_P(MarkerRebuildTest, ADeletionOutlivesEveryDiskThatStoredIt) {
   cluster.EraseMetadata();
   world.RunFor(30s);
   library.CheckDurability();
+  const size_t kept_replica_count = library.saved_titles().front()->audio_units.empty() ? 1 : 2;
   for (const SimulatedServer* node : holders) {
-    EXPECT_THAT(node->host().file_system.ListDirectory("replicas").value(), testing::SizeIs(2));
+    EXPECT_THAT(node->host().file_system.ListDirectory("replicas").value(), testing::SizeIs(2 * kept_replica_count));
   }
 }
 
