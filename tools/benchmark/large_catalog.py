@@ -84,11 +84,13 @@ class ApiConnection:
             return None
         return json.loads(content) if response.status == 200 else None
 
-    def publish_title(self, name: str) -> bool:
+    def publish_title(self, name: str, is_retry: bool = False) -> bool:
         request, path = describe_title(name), f"/v1/titles/{name}/ingests"
         counts = {"rendition_count": len(request["renditions"]), "track_count": len(request["tracks"])}
         byte_count = sum(track["storage"]["data_bytes"] for track in request["tracks"])
-        grant = self.call_api("POST", path, counts | {"estimated_bytes": byte_count, "excluded_groups": [0]})
+        # An attempt whose response was lost may have published the title.
+        options = {"estimated_bytes": byte_count, "excluded_groups": [0], "replace": is_retry}
+        grant = self.call_api("POST", path, counts | options)
         if grant is None:
             return False
         request["track_replica_ids"] = [replica["replica_id"] for replica in grant["replicas"]]
@@ -102,7 +104,9 @@ def publish_share(url: str, token: str, indexes: range) -> int:
         failure_count = 0
         with closing(ApiConnection(url, token)) as api:
             for index in indexes[offset::THREADS_PER_PUBLISHER]:
-                while not api.publish_title(f"title-{index}"):
+                is_retry = False
+                while not api.publish_title(f"title-{index}", is_retry):
+                    is_retry = True
                     failure_count += 1
                     assert failure_count < 100, f"cannot publish title-{index}"
                     time.sleep(1)
