@@ -122,7 +122,8 @@ class MovePlanner {
   // left, and retire.
   void SettleCopy(const TitlePlacement& placement, const TitleCopy& copy) {
     if (placement.IsComplete(copy)) return;
-    if (copy.FindServedRevision() != nullptr && groups_.contains(copy.group)) {
+    if (copy.FindServedRevision() != nullptr && &copy == placement.FindCopy(copy.group) &&
+        groups_.contains(copy.group)) {
       if (CanComplete(placement, copy)) return PlanArrival(placement, copy.group);
       if (!groups_.at(copy.group).is_readable) return;
     }

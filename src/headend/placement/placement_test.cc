@@ -201,6 +201,37 @@ TEST_F(PlacementTest, AReunionAvoidsFullAndDrainingGroupsAndWaitsForEveryRenditi
   EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 0, 3));
 }
 
+// A repair has left the track that it lacked under the old seed, in its own group.
+TEST_F(PlacementTest, TheRemainderOfARepairNeitherRepeatsACopyNorBlocksADrain) {
+  for (int i = 0; i < 2; ++i) AddGroup();
+  proto::TitleRecord title;
+  title.set_title_id(1);
+  title.set_current_version(1);
+  proto::TitleInfo& version = *title.add_versions();
+  version.set_version(1);
+  for (const uint32_t track : {0, 1, 2}) *version.add_tracks() = MakeTestTrack('a', proto::TrackInfo::AUDIO);
+  *version.add_track_revisions()->mutable_tracks() = MakeTestExport('a', {0, 1, 2}).export_tracks();
+  const auto add_replica = [&](uint32_t track, uint64_t seed) {
+    proto::ReplicaRecord& replica = AddReplica(title, ReplicaId{++last_id}, 0, groups.at(0).config);
+    replica.set_version(1);
+    replica.set_state(proto::REPLICA_STATE_SERVING);
+    replica.mutable_info()->set_track(track);
+    replica.mutable_info()->set_seed(seed);
+  };
+  add_replica(2, /*seed=*/1);
+  for (const uint32_t track : {0, 1}) add_replica(track, /*seed=*/2);
+  title.mutable_replicas(0)->set_is_damaged(true);
+  index.PutTitle(title, 0);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+
+  title.mutable_replicas(0)->clear_is_damaged();
+  add_replica(2, /*seed=*/2);
+  index.PutTitle(title, 0);
+  groups[0].config.set_is_draining(true);
+  CompleteMoves(/*is_rebalancing=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 3));
+}
+
 TEST_F(PlacementTest, ARebalanceMovesWholeCopies) {
   AddGroup();
   for (int i = 0; i < 4; ++i) AddSplitTitle({0, 0, 0});

@@ -12,8 +12,12 @@ constexpr Duration kRefusalDuration = 2min;
 }  // namespace
 
 const TitleCopy* TitlePlacement::FindCopy(GroupIndex group) const {
-  const auto copy = std::ranges::find(copies_, group, &TitleCopy::group);
-  return copy == copies_.end() ? nullptr : &*copy;
+  const TitleCopy* largest = nullptr;
+  for (const TitleCopy& copy : copies_) {
+    if (copy.group != group) continue;
+    if (largest == nullptr || copy.GetParts(IsActive).count() > largest->GetParts(IsActive).count()) largest = &copy;
+  }
+  return largest;
 }
 
 size_t TitlePlacement::CountSuccessors(const TitleCopy& source) const {

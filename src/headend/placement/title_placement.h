@@ -21,7 +21,7 @@ class TitlePlacement {
 
   [[nodiscard]] const proto::TitleRecord& title() const { return title_; }
   [[nodiscard]] const std::vector<TitleCopy>& copies() const { return copies_; }
-  // Returns null if `group` has no active copy.
+  // Returns the active copy in `group` with the most parts, which is the one that StartCopy completes; or null.
   [[nodiscard]] const TitleCopy* FindCopy(GroupIndex group) const;
   // Counts the replicas that are being copied.
   [[nodiscard]] bool IsComplete(const TitleCopy& copy) const { return GetMissingParts(&copy).none(); }
