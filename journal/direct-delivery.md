@@ -87,6 +87,33 @@ CPU time of all their threads in 12 s, which includes 0.03 cores of idle work. T
 Requests reach 82% of the push path's figure, and half of the probe's, which is not comparable: it ran under other conditions. The gap is not profiled. The clients differ, and on loopback a sender also pays for its receiver's
 TCP. I expected TLS 1.2 to cost much more, since OpenSSL encrypts it. It does not here, but it is encrypted on the loop, so it cannot use more than one core. Measure again with a loader in `stripecast-load`, on a quiet host with shaped links.
 
+### With loaders
+
+`direct_cpu_benchmark.json` with TLS, on a host whose 32 cores were about 27 busy throughout. There, an event costs several times what it does on an idle host, so fixed costs weigh more than bytes.
+
+| Step | Gbit for each server CPU-second | Node, gateway cores |
+|---|---|---|
+| Before direct delivery ([baseline](baseline-0.4.md)) | 1.8 | 1.8, 2.7 |
+| Direct, with interleaved titles and the former gateway | 2.36 | 2.32, 1.05 |
+| Tracks, and the gateway as a cache | 2.90 | 1.99, 0.76 |
+
+I expected the nodes' unit path to dominate. But a gateway that carries no media took 27% of all CPU time, for one position report a second from each player, and each report also goes to eight nodes. Copying, checksumming,
+encrypting and TCP took about 35%, and TLS handshakes 5% in the first minute. No other function had over 1.2%.
+
+The host's load varies too much for alternate runs to show 2%. So these four builds ran at the same time, once, each with 1,000 players, six titles and one gateway. Each row adds to the one above.
+
+| Change | Gbit for each CPU-second | Gain | Node, gateway cores |
+|---|---|---|---|
+| None | 2.91 | | 1.021, 0.326 |
+| One HMAC context for each thread | 2.96 | 1.5% | 1.010, 0.313 |
+| jemalloc in the gateway | 3.03 | 2.3% | 1.007, 0.284 |
+| An early report waits for the next lease request | 3.07 | 1.4% | 1.001, 0.274 |
+
+### Crowds
+
+`direct_premiere.json` has 700 loaders arrive for one title within 30 s, with a dead node, and half of them skip ahead together. It passed with 514 viewers and no stall. It also passed without the header of the start delay (494 viewers),
+because admission already spaces the starts and a common skip keeps that spacing. Only the simulator's test, in which a crowd seeks to one position, shows the delay.
+
 ## What remains
 
 - A gateway that resumes a library viewer's stream keeps its reservation, although that assumed prefix XOR. A loader's resume is priced again.
