@@ -111,7 +111,7 @@ The host's load varies too much for alternate runs to show 2%. So these four bui
 
 ### Crowds
 
-`direct_premiere.json` has 700 loaders arrive for one title within 30 s, with a dead node, and half of them skip ahead together. It passed with 514 viewers and no stall. It also passed without the header of the start delay (494 viewers),
+`direct_premiere.json` has 700 loaders arrive for one title within 30 s, with a dead node, and half of them skip ahead together. It passed twice without a stall, with 514 and 476 viewers; the second run shared its three cores. It also passed without the header of the start delay (494 viewers),
 because admission already spaces the starts and a common skip keeps that spacing. Only the simulator's test, in which a crowd seeks to one position, shows the delay.
 
 ## What remains

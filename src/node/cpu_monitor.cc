@@ -70,7 +70,9 @@ const proto::CpuStatus& CpuMonitor::UpdateStatus(const proto::NodeStatus& node_s
   status_.set_core_busy_share(
       compute_average(status_.core_busy_share(), compute_share(sample_.core_busy_s - previous.core_busy_s)));
   status_.set_work_mbit(compute_average(status_.work_mbit(), work_mbit));
-  status_.set_subscription_count(compute_average(status_.subscription_count(), delivery.subscription_count()));
+  // Admission prices each stream's messages apart from its bytes, so the measured work must do so too.
+  const uint32_t stream_count = delivery.subscription_count() + delivery.requesting_stream_count();
+  status_.set_subscription_count(compute_average(status_.subscription_count(), stream_count));
   return status_;
 }
 

@@ -23,5 +23,13 @@ TEST(CpuMonitorTest, ABusyHostAtTheStartDoesNotLowerTheCapacityForGood) {
   EXPECT_EQ(monitor.UpdateStatus({}, start_time + 1h).seconds_per_connection(), 2);
 }
 
+TEST(CpuMonitorTest, RequestingStreamsCountAsSubscriptions) {
+  const FakeCpuMeter meter;
+  proto::NodeStatus status;
+  status.mutable_delivery()->set_subscription_count(10);
+  status.mutable_delivery()->set_requesting_stream_count(30);
+  EXPECT_NEAR(CpuMonitor(meter, TimePoint(1h)).UpdateStatus(status, TimePoint(2h)).subscription_count(), 40, 0.01);
+}
+
 }  // namespace
 }  // namespace stripecast
