@@ -9,6 +9,7 @@ from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, encode_media
 from tests.support.polling import wait_until
+from tests.support.stored_files import destroy_node
 from tests.support.title_replicas import count_replica_files, list_replicas
 
 DURATION_S = 20
@@ -96,3 +97,23 @@ def test_drain_moves_tracks_to_a_group_of_another_layout(start_cluster: StartClu
     cluster.kill_node(1, 0)
     cluster.kill_node(1, 4)
     assert cluster.export_title("film") == content
+
+
+def test_repaired_title_plays_without_its_lost_dub(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    cluster = start_cluster(group_size=4, spares=2, gateways=0)
+    film = make_film(duration_s=DURATION_S)
+    cluster.run("ingest", film, "--title", "film", "--as-tracks")
+    track_id = add_dub(cluster, tmp_path)
+    for node in [destroy_node(cluster, 0, slot) for slot in (1, 2)]:
+        cluster.run("nodes", "replace", node["name"], "--force")
+    wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "damaged", "the rebuilds have ended", 60)
+    cluster.run("ingest", film, "--title", "film", "--as-tracks")
+    assert cluster.list_title_names("--damaged") == ["film"]
+    cluster.play("film", "--from", DURATION_S - 4).assert_ends_without_stall()
+    assert "cannot copy" not in cluster.read_log("headend-0")
+
+    cluster.run("tracks", "remove", "film", track_id)
+    assert cluster.list_title_names("--damaged") == []
+    wait_until(lambda: len(list_replicas(cluster, "film")) == 2, "only the repaired tracks remain")
