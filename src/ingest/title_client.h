@@ -57,7 +57,7 @@ struct IngestResult {
 
 enum class ExportScope : uint8_t {
   kRendition,    // The file that the rendition's `sha256` covers.
-  kAllTracks,    // That file with all other audio and video tracks. An interleaved rendition gets no more.
+  kAllTracks,    // That file with all other tracks. An interleaved rendition gets no more.
   kStoredParts,  // The stored units of each current track or interleaved rendition, one part after the other.
 };
 

@@ -116,6 +116,7 @@ class MediaSource : public FragmentSource {
  private:
   // This reads the whole source, which opening it need not do if its title is already saved.
   Result<> PrepareReading() {
+    if (use_ == SourceUse::kSplitIntoTracks || !container_ || container_->is_remuxer()) StartHashing();
     const Result<> checked = CheckInputs();
     Result<TitleTimeline::Placement> placement =
         checked ? timeline_->PlaceRendition(rendition_) : ForwardError(checked);
@@ -130,13 +131,15 @@ class MediaSource : public FragmentSource {
       if (container) container = open_remuxer_(placement->placed.input);
       if (!container) return ForwardError(container);
       container_ = std::move(*container);
-    }
-    if (use_ == SourceUse::kSplitIntoTracks || container_->is_remuxer()) {
-      hash_thread_ =
-          std::jthread([this](const std::stop_token& token) { source_sha256_ = file_.ComputeSha256(token); });
+      StartHashing();
     }
     placement_ = std::move(*placement);
     return input_.main_track == MainTrack::kAudio ? AlignAudio() : Result<>();
+  }
+
+  void StartHashing() {
+    if (hash_thread_.joinable()) return;
+    hash_thread_ = std::jthread([this](const std::stop_token& token) { source_sha256_ = file_.ComputeSha256(token); });
   }
 
   // A file's own delay synchronizes its audio with the title. The clock of MPEG-TS or a package starts anywhere.

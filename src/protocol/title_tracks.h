@@ -40,4 +40,9 @@ std::vector<uint32_t> ListTracks(const proto::TitleInfo& version, const proto::T
 std::optional<uint32_t> FindTrackIndex(const proto::TitleInfo& version, const proto::TrackRevision& revision,
                                        uint64_t track_id);
 
+// Returns whether both have the same id at the index `track`.
+bool HasSameTrack(const proto::TitleInfo& left, const proto::TitleInfo& right, uint32_t track);
+// Replaces the stubs of `version` (see ReplicaMarker.title) with the entries that `other` has.
+void FillStubs(const proto::TitleInfo& other, proto::TitleInfo& version);
+
 }  // namespace stripecast

@@ -17,8 +17,10 @@ from tests.support.programs import compile_preload_library
 from tests.compatibility.stored_cluster import MIRROR_LEVEL, STORED_HOST, ExpectedState
 from tests.support.stored_files import read_node_metric
 from tests.support.title_replicas import count_replica_files, list_replicas
+from tests.support.title_tracks import assert_same_media, check_export_hashes, export_to_file
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("stored_clusters")
+ARCHIVE_NAMES = sorted(path.name for path in ARCHIVE_DIRECTORY.iterdir())
 POSITION_RETENTION_S = 30 * 86400
 
 
@@ -29,8 +31,21 @@ def set_wall_clock(monkeypatch: pytest.MonkeyPatch, directory: Path, unix_time_s
     assert int(subprocess.check_output(["date", "+%s"])) == pytest.approx(unix_time_s, abs=60)
 
 
+def extract_cluster(archive_name: str, directory: Path) -> ExpectedState:
+    directory.mkdir()
+    subprocess.run(["tar", "--extract", "--file", ARCHIVE_DIRECTORY / archive_name, "-C", directory], check=True)
+    return ExpectedState(**json.loads((directory / "expected.json").read_text()))
+
+
+def check_resume(cluster: LocalCluster, expected: ExpectedState) -> None:
+    playback = cluster.play("--resume", expected.stream_id)
+    playback.assert_ends_without_stall()
+    assert playback.unit_indexes[0] in (expected.playing_unit - 1, expected.playing_unit)
+    assert playback.unit_indexes[-1] == expected.unit_count - 1
+
+
 @pytest.mark.parametrize("catalog_source", ["etcd", "nodes"])
-@pytest.mark.parametrize("archive_name", sorted(path.name for path in ARCHIVE_DIRECTORY.iterdir()))
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 def test_stored_cluster_opens(
     start_cluster: Callable[..., LocalCluster],
     tmp_path: Path,
@@ -38,12 +53,9 @@ def test_stored_cluster_opens(
     archive_name: str,
     catalog_source: str,
 ) -> None:
-    directory = tmp_path / "cluster-0"
-    directory.mkdir()
-    subprocess.run(["tar", "--extract", "--file", ARCHIVE_DIRECTORY / archive_name, "-C", directory], check=True)
+    expected = extract_cluster(archive_name, tmp_path / "cluster-0")
     if catalog_source == "nodes":
-        shutil.rmtree(directory / "data/etcd-0")
-    expected = ExpectedState(**json.loads((directory / "expected.json").read_text()))
+        shutil.rmtree(tmp_path / "cluster-0/data/etcd-0")
     set_wall_clock(monkeypatch, tmp_path, expected.unix_time_s + POSITION_RETENTION_S)
     cluster = start_cluster(link_mbit=1000)
 
@@ -72,7 +84,30 @@ def test_stored_cluster_opens(
     if expected.revoked_link_id:
         assert cluster.request("POST", "/v1/url-checks", {"link_id": expected.revoked_link_id}).status == 403
         assert cluster.request("POST", "/v1/url-checks", {"link_id": "0123456789abcdef"}).status == 200
-    playback = cluster.play("--resume", expected.stream_id)
-    playback.assert_ends_without_stall()
-    assert playback.unit_indexes[0] in (expected.playing_unit - 1, expected.playing_unit)
-    assert playback.unit_indexes[-1] == expected.unit_count - 1
+    check_resume(cluster, expected)
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_conversion_keeps_media_and_positions(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, archive_name: str
+) -> None:
+    expected = extract_cluster(archive_name, tmp_path / "cluster-0")
+    set_wall_clock(monkeypatch, tmp_path, expected.unix_time_s + 86400)
+    cluster = start_cluster(link_mbit=1000)
+    sources = {name: export_to_file(cluster, name, tmp_path / f"{name}.source") for name in expected.sha256_by_title}
+
+    def list_positions() -> list[object]:
+        positions = cluster.run_json("accounts", "positions", expected.account) if expected.account else []
+        return [(entry["title"], entry["position_s"]) for entry in positions]
+
+    positions = list_positions()
+    converted = cluster.run_json("titles", "convert", "--all")
+    assert {title["name"]: title["source_sha256"] for title in converted} == expected.sha256_by_title
+    for name, source in sources.items():
+        check_export_hashes(cluster, name)
+        assert_same_media(source, export_to_file(cluster, name, tmp_path / "export.mp4"))
+        wait_until(
+            lambda: all(replica["track"] is not None for replica in list_replicas(cluster, name)), "only tracks remain"
+        )
+    assert list_positions() == positions
+    check_resume(cluster, expected)

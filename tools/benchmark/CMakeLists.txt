@@ -1,4 +1,3 @@
 add_subdirectory(accounts)
 add_subdirectory(admission)
-add_subdirectory(tracks)
 add_subdirectory(transport)

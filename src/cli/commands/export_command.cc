@@ -16,6 +16,7 @@ namespace {
 // Returns what the export that `request` selects lacks of the title. `manifest` is that of its first part.
 std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, const ExportRequest& request,
                                              const Manifest& manifest) {
+  if (HasTracks(title) && request.scope == ExportScope::kAllTracks) return {};
   const proto::RenditionInfo& rendition = title.renditions(static_cast<int>(request.rendition));
   const bool is_unchanged = rendition.source_sha256() == manifest.sha256;
   const auto count_tracks = [&](proto::TrackInfo::Kind kind) {
@@ -26,13 +27,16 @@ std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, cons
       std::ranges::count_if(ParseMediaDescription(manifest).subtitles(), [&](const proto::SubtitleTrack& track) {
         return !is_unchanged || !track.source_sha256().empty();
       });
-  const bool has_all_tracks = HasTracks(title) && request.scope == ExportScope::kAllTracks;
   std::vector<std::string> omissions;
-  if (title.renditions_size() > 1 && !has_all_tracks)
+  if (title.renditions_size() > 1)
     omissions.push_back(fmt::format("{} of {} renditions", title.renditions_size() - 1, title.renditions_size()));
-  const auto audio_count = count_tracks(proto::TrackInfo::AUDIO) - (rendition.export_tracks_size() - 1);
-  if (HasTracks(title) && !has_all_tracks && audio_count > 0)
-    omissions.push_back(fmt::format("{} audio track{} (see --all-tracks)", audio_count, audio_count == 1 ? "" : "s"));
+  // The audio of other renditions counts with them.
+  std::vector<uint32_t> added_audio = ListTracks(title, GetCurrentRevision(title), proto::TrackInfo::AUDIO);
+  for (const proto::RenditionInfo& other : title.renditions()) {
+    for (const uint32_t track : other.export_tracks()) std::erase(added_audio, track);
+  }
+  if (const size_t audio_count = added_audio.size(); audio_count > 0)
+    omissions.push_back(fmt::format("{} audio track{}", audio_count, audio_count == 1 ? "" : "s"));
   if (subtitle_count > 0)
     omissions.push_back(fmt::format("{} subtitle track{}", subtitle_count, subtitle_count == 1 ? "" : "s"));
   return omissions;
@@ -49,7 +53,7 @@ class ExportCommand {
     CLI::Option* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
     CLI::Option* all_tracks = app.add_flag_callback(
         "--all-tracks", [this] { request_.scope = ExportScope::kAllTracks; },
-        "Also write the title's other audio and video tracks, such as those that were added later");
+        "Also write the title's other audio, renditions and subtitles, as tracks of the same file");
     app.add_flag_callback(
            "--backup", [this] { request_.scope = ExportScope::kStoredParts; },
            "Write all tracks and renditions, and the cluster's revocations, as a file that `ingest` restores")
@@ -103,10 +107,9 @@ class ExportCommand {
     }
     if (!omissions.empty()) {
       PrintDiagnostic(
-          fmt::format("stripecast: warning: the export is {} video and audio, and leaves out {}; --backup "
-                      "writes the whole title",
-                      HasTracks(title) && request_.scope == ExportScope::kAllTracks ? "the title's" : "one rendition's",
-                      fmt::join(omissions, " and ")));
+          fmt::format("stripecast: warning: the export is one rendition's video and audio, and leaves out {}; "
+                      "--backup{} writes the whole title",
+                      fmt::join(omissions, " and "), HasTracks(title) ? " or --all-tracks" : ""));
     }
     return title;
   }

@@ -22,8 +22,10 @@ std::vector<std::string> FindUnsavedSubtitles(const MediaInput& source, const pr
   for (const TrackInput& input : source.subtitles) {
     const Result<std::string> digest = HashSubtitleInput(input);
     if (digest && std::ranges::count(saved.subtitles(), *digest, &proto::SubtitleTrack::source_sha256) > 0) continue;
-    warnings.push_back(fmt::format(
-        "the subtitle file {} is left out: the title was saved without it; add it with --replace", input.name));
+    warnings.push_back(
+        fmt::format("the subtitle file {} is left out: the title was saved without it; add it with `stripecast tracks "
+                    "add` or --replace",
+                    input.name));
   }
   return warnings;
 }
@@ -129,7 +131,7 @@ class IngestCommand {
 
   void Run(CommandContext& context) {
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
-                       stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kInterleaved);
+                       stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault);
     for (const auto& [path, reason] : plan_.skipped_files) {
       PrintDiagnostic(fmt::format("stripecast: skipping {}: {}", QuoteText(path.string()), reason));
     }

@@ -20,7 +20,6 @@ nlohmann::json ConvertTracksToJson(const proto::TitleInfo& title) {
                       {"name", track.name()},
                       {"is_default", track.is_default()},
                       {"height", track.height()},
-                      {"sha256", track.storage().sha256()},
                       {"duration_s", ToSeconds(Duration(track.storage().duration_us()))},
                       {"bytes", track.storage().data_bytes()}});
   }

@@ -41,12 +41,17 @@ bool IsBeingRemoved(const CatalogContext& context, GroupIndex group) {
   return entry != nullptr && entry->is_removed();
 }
 
-// Returns the seed of each group's copy that serves the current revision.
-std::map<GroupIndex, uint64_t> ListCurrentSeeds(const proto::TitleRecord& title) {
+// Returns the seed of each group's copy that serves every intact track of the current revision. It may lack a damaged
+// one, which cannot be copied, and which an addition then repairs.
+std::map<GroupIndex, uint64_t> ListCurrentSeeds(const proto::TitleRecord& title, const ReplicaPredicate& is_intact) {
+  PartSet intact_parts;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (IsServing(replica) && is_intact(replica)) intact_parts.set(GetPartIndex(replica));
+  }
   std::map<GroupIndex, uint64_t> seeds;
-  const PartSet stored_parts = GetStoredParts(title);
   for (const TitleCopy& copy : ListActiveCopies(title)) {
-    if (copy.GetParts(IsServing) == stored_parts) seeds[copy.group] = copy.seed;
+    const PartSet parts = copy.GetParts(IsServing);
+    if (parts.any() && (intact_parts & ~parts).none()) seeds[copy.group] = copy.seed;
   }
   return seeds;
 }
@@ -265,7 +270,8 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
   write.set_estimated_bytes(EstimateStoredBytes(request.estimated_bytes() / replica_count, GetErasureScheme(group)));
   write.set_assignment_hash(HashAssignments(group));
   const uint64_t ingest_id = context_.loop.GenerateRandom();
-  const auto seeds = adds_tracks ? ListCurrentSeeds(title) : std::map<GroupIndex, uint64_t>();
+  const auto seeds =
+      adds_tracks ? ListCurrentSeeds(title, context_.GetIntactPredicate()) : std::map<GroupIndex, uint64_t>();
   const uint64_t track_seed = seeds.contains(*index) ? seeds.at(*index) : MixHash(ingest_id, 0);
   for (uint32_t part = 0; part < replica_count; ++part) {
     auto& replica = AddReplica(title, context_.GenerateReplicaId(), request.track_count() != 0 ? 0 : part, group);
@@ -345,7 +351,7 @@ Result<GroupIndex> IngestRoutes::ChooseGroup(const proto::TitleRecord& title,
   GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
   // Without such a copy, or if it is draining, the tracks wait until the planner has made one.
   if (request.base_track_revision() != 0) {
-    const auto seeds = ListCurrentSeeds(title);
+    const auto seeds = ListCurrentSeeds(title, context_.GetIntactPredicate());
     std::erase_if(spaces, [&](const auto& entry) { return !seeds.contains(entry.first); });
     if (std::ranges::all_of(spaces, [](const auto& entry) { return entry.second.is_draining; })) {
       return MakeError(ErrorCode::kUnavailable, "its tracks are being moved to another group; retry after that");

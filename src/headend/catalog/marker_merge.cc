@@ -27,31 +27,6 @@ bool HasOtherRenditions(const proto::TitleInfo& known, const proto::TitleInfo& i
   return !std::ranges::equal(known.renditions(), info.renditions(), {}, kGetChecksum, kGetChecksum);
 }
 
-bool HasSameTrack(const proto::TitleInfo& left, const proto::TitleInfo& right, uint32_t track) {
-  const auto index = static_cast<int>(track);
-  return index < std::min(left.tracks_size(), right.tracks_size()) &&
-         left.tracks(index).track_id() == right.tracks(index).track_id();
-}
-
-// Replaces the stubs of `version` (see ReplicaMarker.title) with the entries that `other` has.
-void FillStubs(const proto::TitleInfo& other, proto::TitleInfo& version) {
-  const auto is_same_track = [&](uint32_t track) { return HasSameTrack(version, other, track); };
-  for (int index = 0; index < version.tracks_size(); ++index) {
-    if (is_same_track(index) && other.tracks(index).has_storage() && !version.tracks(index).has_storage()) {
-      *version.mutable_tracks(index) = other.tracks(index);
-    }
-  }
-  for (const proto::RenditionInfo& known : other.renditions()) {
-    if (known.sha256().empty() || !std::ranges::all_of(known.export_tracks(), is_same_track)) continue;
-    for (proto::RenditionInfo& rendition : *version.mutable_renditions()) {
-      if (rendition.sha256().empty() && std::ranges::equal(rendition.export_tracks(), known.export_tracks())) {
-        rendition = known;
-        break;
-      }
-    }
-  }
-}
-
 // Merges the version of `marker` into `title`. Returns false if the marker's replica does not store a part of it.
 //
 // The highest revision wins. Two epochs can have given one index to different tracks only if the earlier change was

@@ -1,8 +1,11 @@
 #include "ingest/export/export_writer.h"
 
+#include <set>
+
 #include "base/sha256.h"
 #include "ingest/worker_sequence.h"
 #include "io/semaphore.h"
+#include "media/tracks/timed_text_writer.h"
 
 namespace stripecast {
 namespace {
@@ -84,9 +87,22 @@ Task<> WriteStoredUnits(EventLoop& loop, StoredUnitReader& reader, UnitSink sink
 Task<> WriteTrackExport(EventLoop& loop, StoredUnitReader& reader, UnitSink sink,
                         std::function<void(size_t)> on_written) {
   std::vector<std::string> init_segments;
-  for (const Manifest& manifest : reader.manifests()) init_segments.push_back(manifest.timeline.init_segment());
-  const auto write_unit = [writer = ExportWriter(init_segments, std::move(sink))](const StoredUnit& unit) mutable {
-    return writer.WriteUnit(unit.position.track, unit.data);
+  std::set<size_t> subtitle_tracks;
+  for (const Manifest& manifest : reader.manifests()) {
+    init_segments.push_back(manifest.timeline.init_segment());
+    proto::MediaDescription description;
+    if (!description.ParseFromString(manifest.media_description) || description.subtitles().empty()) continue;
+    subtitle_tracks.insert(init_segments.size() - 1);
+    init_segments.back() = WriteTimedTextHeader(description.subtitles(0).label());
+  }
+  const auto write_unit = [writer = ExportWriter(init_segments, std::move(sink)),
+                           subtitle_tracks](const StoredUnit& unit) mutable -> Result<> {
+    if (!subtitle_tracks.contains(unit.position.track)) return writer.WriteUnit(unit.position.track, unit.data);
+    proto::SubtitleTrack subtitles;
+    if (!subtitles.ParseFromString(std::string(AsText(unit.data.span()))))
+      return MakeError(ErrorCode::kDataLoss, "the subtitles of exported track {} are malformed",
+                       unit.position.track + 1);
+    return writer.WriteUnit(unit.position.track, WriteTimedTextFragment(subtitles));
   };
   return WriteUnits(loop, reader, write_unit, std::move(on_written));
 }

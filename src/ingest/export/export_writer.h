@@ -45,7 +45,7 @@ class ExportHasher {
 // to the optional `on_written`. The sink is idle when they end. This one passes each unit as it is stored.
 Task<> WriteStoredUnits(EventLoop& loop, StoredUnitReader& reader, UnitSink sink,
                         std::function<void(size_t)> on_written = nullptr);
-// This one passes the export of the reader's tracks.
+// This one passes the export of the reader's tracks. Subtitles become timed text.
 Task<> WriteTrackExport(EventLoop& loop, StoredUnitReader& reader, UnitSink sink,
                         std::function<void(size_t)> on_written = nullptr);
 

@@ -9,6 +9,7 @@
 #include "protocol/replica_marker.h"
 #include "protocol/storage.pb.h"
 #include "protocol/title_name.h"
+#include "protocol/title_tracks.h"
 #include "rpc/rpc_tasks.h"
 
 namespace stripecast {
@@ -81,6 +82,17 @@ std::map<std::string, Markers> SelectCurrentMarkers(const Inventory& inventory) 
   return titles;
 }
 
+// `markers` are of one version, and each has the entry of only its own track.
+proto::TitleInfo UniteMarkers(const Markers& markers) {
+  proto::TitleInfo title = std::ranges::max(markers, {}, [](const proto::ReplicaMarker& marker) {
+                             return GetCurrentRevision(marker.title()).revision();
+                           }).title();
+  for (const proto::ReplicaMarker& marker : markers) {
+    if (HasTracks(title)) FillStubs(marker.title(), title);
+  }
+  return title;
+}
+
 // The group's final configuration has no slots, so only the names of a node's files tell which one it held.
 Task<proto::ReplicaLocation> LocateReplica(RpcClient& client, const proto::ReplicaInfo& replica,
                                            const std::set<std::string>& addresses) {
@@ -112,7 +124,7 @@ Task<std::vector<proto::TitleInfo>> RunOrphanedListing(const TitleContext& conte
   const auto inventory = co_await ReadInventory(context);
   if (!inventory) co_return ForwardError(inventory);
   std::vector<proto::TitleInfo> titles;
-  for (const auto& [name, markers] : SelectCurrentMarkers(*inventory)) titles.push_back(markers.front().title());
+  for (const auto& [name, markers] : SelectCurrentMarkers(*inventory)) titles.push_back(UniteMarkers(markers));
   co_return titles;
 }
 
@@ -125,7 +137,7 @@ Task<proto::TitleLocation> LocateOrphanedTitle(const TitleContext& context, std:
                         QuoteText(name));
   }
   proto::TitleLocation title;
-  *title.mutable_title() = markers.front().title();
+  *title.mutable_title() = UniteMarkers(markers);
   for (const proto::ReplicaMarker& marker : markers) {
     const auto& addresses = inventory->addresses_by_group.at(marker.replica().group());
     auto replica = co_await LocateReplica(context.nodes, marker.replica(), addresses);

@@ -16,7 +16,7 @@ std::vector<std::vector<uint32_t>> SelectParts(const proto::TitleInfo& title, co
   if (!HasTracks(title)) return {{request.rendition}};
   const auto& export_tracks = title.renditions(static_cast<int>(request.rendition)).export_tracks();
   std::vector<uint32_t> tracks(export_tracks.begin(), export_tracks.end());
-  for (const auto kind : {proto::TrackInfo::AUDIO, proto::TrackInfo::VIDEO}) {
+  for (const auto kind : {proto::TrackInfo::AUDIO, proto::TrackInfo::VIDEO, proto::TrackInfo::SUBTITLES}) {
     if (request.scope != ExportScope::kAllTracks) break;
     std::ranges::copy_if(ListTracks(title, GetCurrentRevision(title), kind), std::back_inserter(tracks),
                          [&](uint32_t track) { return std::ranges::count(export_tracks, track) == 0; });

@@ -29,19 +29,30 @@ Task<> VerifySlot(RpcClient& nodes, const proto::ReplicaLocation& location, Slot
   co_return {};
 }
 
-// A scrub compares pieces with the node's own manifest, so it does not notice a replica of other content.
-Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
-                     const proto::ReplicaLocation& location) {
-  proto::TitleLocation one_replica;
-  *one_replica.mutable_title() = title;
-  *one_replica.add_replicas() = location;
-  StoredUnitReader reader(context, std::move(one_replica), {GetPartIndex(location.replica())});
+// A scrub compares pieces with the node's own manifest, so it does not notice a replica of other content. This reads
+// the replica with the catalog's manifest. It also hashes an interleaved rendition, or the export of a video track.
+Task<> VerifyContent(const TitleContext& context, proto::TitleLocation title, const proto::ReplicaLocation& location) {
+  const uint32_t part = GetPartIndex(location.replica());
+  auto& replicas = *title.mutable_replicas();
+  replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
+                                [&](const auto& other) { return GetPartIndex(other.replica()) == part; }),
+                 replicas.end());
+  *replicas.Add() = location;
+  std::vector<uint32_t> parts = {part};
+  std::string expected_digest = HasTracks(title.title()) ? "" : GetStorageInfo(title.title(), part).sha256();
+  auto write_units = WriteStoredUnits;
+  for (const proto::RenditionInfo& rendition : title.title().renditions()) {
+    if (rendition.export_tracks().empty() || rendition.export_tracks(0) != part) continue;
+    parts = {rendition.export_tracks().begin(), rendition.export_tracks().end()};
+    expected_digest = rendition.sha256();
+    write_units = WriteTrackExport;
+  }
+  StoredUnitReader reader(context, std::move(title), parts);
   const ExportHasher hasher;
   Result<> exported = co_await reader.FetchManifests();
-  if (exported) exported = co_await WriteStoredUnits(context.loop, reader, hasher.GetSink());
-  if (!exported) co_return exported;
+  if (exported) exported = co_await write_units(context.loop, reader, hasher.GetSink(), nullptr);
+  if (!exported || expected_digest.empty()) co_return exported;
   const std::string digest = hasher.FinishDigest().sha256;
-  const std::string& expected_digest = GetStorageInfo(title, location.replica()).sha256();
   if (digest == expected_digest) co_return {};
   co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
 }
@@ -77,7 +88,7 @@ Task<VerifyResult> VerifyReplicas(const TitleContext& context, proto::TitleLocat
     total.problems.push_back(DescribePart(title.title(), part) + " has no replica; ingest the source again");
   }
   for (const proto::ReplicaLocation& location : title.replicas()) {
-    const Result<> verified = co_await VerifyContent(context, title.title(), location);
+    const Result<> verified = co_await VerifyContent(context, title, location);
     if (verified) continue;
     total.problems.push_back(fmt::format("{} in group {} does not read back as the title's content: {}",
                                          DescribePart(title.title(), GetPartIndex(location.replica())),

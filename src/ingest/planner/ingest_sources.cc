@@ -44,7 +44,7 @@ std::string ExplainUnusedFile(const fs::path& file) {
   if (HasSubtitleExtension(file))
     return "subtitles need a dot after the video's stem; rename the file, or pass it too with --title NAME";
   if (HasAudioExtension(file))
-    return "audio in a separate file is not saved; mux it into the video, as with mkvmerge or ffmpeg -c copy";
+    return "audio in a separate file is not saved; add it to the title with `stripecast tracks add`";
   return "not a video or subtitle extension; if it holds subtitles, convert them to SubRip, WebVTT or TTML, and name "
          "the file .srt, .vtt or .ttml";
 }

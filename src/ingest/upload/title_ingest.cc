@@ -1,3 +1,4 @@
+#include "base/sha256.h"
 #include "ingest/upload/rendition_info.h"
 #include "ingest/upload/track_info.h"
 #include "ingest/upload/track_upload.h"
@@ -149,8 +150,14 @@ class SourceContent : public IngestContent {
       const auto writers = co_await attempt.OpenReplicas(1);
       if (!writers) co_return ForwardError(writers);
       ReplicaWriter& writer = *writers->front();
-      auto rendition = co_await UploadPart(context_.loop, std::move(sources_[index]), writer, attempt.on_written());
+      const ExportHasher hasher;
+      const UnitPipeline::UnitObserver hash_unit = [sink = hasher.GetSink()](const SplitUnit& unit) {
+        return sink(unit.tracks.front().span());
+      };
+      auto rendition =
+          co_await UploadPart(context_.loop, std::move(sources_[index]), writer, attempt.on_written(), hash_unit);
       if (!rendition) co_return ForwardError(rendition);
+      rendition->manifest.sha256 = hasher.FinishDigest().sha256;
       const auto keeps_subtitles = co_await ReconcileManifest(attempt, index, rendition->manifest);
       if (!*keeps_subtitles) request.clear_superseded_version();
       const auto prepared = co_await writer.PrepareReplica(rendition->manifest);

@@ -1,6 +1,8 @@
 #include "ingest/upload/unit_pipeline.h"
 
+#include "base/sha256.h"
 #include "io/loop_tasks.h"
+#include "media/mp4/box.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -10,6 +12,12 @@ namespace {
 constexpr size_t kWindowBytes = size_t{40} << 20;
 // The units of an audio track are small, so they wait for later batches instead of costing a request each.
 constexpr size_t kMinWriteBytes = size_t{512} << 10;
+
+std::string HashUnitChecksums(const Manifest& manifest) {
+  BoxWriter writer;
+  for (const Checksum checksum : manifest.unit_checksums) writer.WriteInteger(checksum, sizeof(checksum));
+  return ComputeSha256(AsBytes(writer.bytes()));
+}
 
 struct SourceBatch {
   std::vector<SplitUnit> units;
@@ -43,11 +51,8 @@ struct UnitPipeline::Batch {
 };
 
 struct UnitPipeline::PartState {
-  PartState(const proto::ReplicaInfo& replica, bool has_writer)
-      : is_stored(has_writer), encoder(GetErasureScheme(replica), replica.seed()) {}
+  explicit PartState(const proto::ReplicaInfo& replica) : encoder(GetErasureScheme(replica), replica.seed()) {}
 
-  bool is_stored;
-  Sha256 hash;
   StripeEncoder encoder;
   size_t unsent_bytes = 0;
 };
@@ -59,10 +64,9 @@ UnitPipeline::UnitPipeline(EventLoop& loop, const proto::ReplicaInfo& replica, s
       states_(std::make_shared<std::deque<PartState>>()),
       observe_unit_(std::make_shared<UnitObserver>(std::move(observe_unit))),
       window_(loop, kWindowBytes),
-      hashing_stage_(loop),
       observing_stage_(loop),
       encoding_stage_(loop) {
-  for (const ReplicaWriter* writer : writers_) states_->emplace_back(replica, writer != nullptr);
+  while (states_->size() < writers_.size()) states_->emplace_back(replica);
 }
 
 Task<> UnitPipeline::AddBatch(std::vector<SplitUnit> units) {
@@ -85,14 +89,13 @@ Task<std::vector<Manifest>> UnitPipeline::FinishUpload() {
   for (PartState& state : *states_) {
     Manifest& manifest = manifests.emplace_back(std::move(state.encoder.manifest()));
     if (manifest.unit_count() == 0) co_return MakeError(ErrorCode::kInvalidArgument, "the source has no units");
-    if (state.is_stored) manifest.sha256 = state.hash.FinishDigest();
+    manifest.sha256 = HashUnitChecksums(manifest);
   }
   co_return manifests;
 }
 
 Task<> UnitPipeline::ProcessBatch(std::shared_ptr<Batch> batch, [[maybe_unused]] Permit permit) {
   TaskGroup steps;
-  if (!batch->units.empty()) steps.AddTask(HashBatch(batch));
   if (!batch->units.empty() && *observe_unit_) steps.AddTask(ObserveBatch(batch));
   auto status = co_await EncodeBatch(batch);
   if (!status) co_return status;
@@ -102,17 +105,6 @@ Task<> UnitPipeline::ProcessBatch(std::shared_ptr<Batch> batch, [[maybe_unused]]
   status = co_await steps.WaitForResult();
   if (status && batch->length > 0) on_written_(batch->length);
   co_return status;
-}
-
-Task<> UnitPipeline::HashBatch(const std::shared_ptr<Batch>& batch) {
-  return hashing_stage_.RunJob([states = states_, batch]() -> Result<> {
-    for (const SplitUnit& unit : batch->units) {
-      for (size_t part = 0; part < states->size(); ++part) {
-        if ((*states)[part].is_stored) (*states)[part].hash.Update(unit.tracks[part].span());
-      }
-    }
-    return {};
-  });
 }
 
 Task<> UnitPipeline::ObserveBatch(const std::shared_ptr<Batch>& batch) {
@@ -144,8 +136,8 @@ Task<> UnitPipeline::EncodeBatch(const std::shared_ptr<Batch>& batch) {
 }
 
 Task<UploadedPart> UploadPart(EventLoop& loop, std::shared_ptr<UnitSource> source, ReplicaWriter& writer,
-                              std::function<void(size_t)> on_written) {
-  UnitPipeline pipeline(loop, writer.replica(), {&writer}, std::move(on_written));
+                              std::function<void(size_t)> on_written, UnitPipeline::UnitObserver observe_unit) {
+  UnitPipeline pipeline(loop, writer.replica(), {&writer}, std::move(on_written), std::move(observe_unit));
   std::optional<SourceSummary> summary;
   while (!summary) {
     auto batch = co_await ReadBatch(loop, source);

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "base/sha256.h"
 #include "ingest/upload/replica_writer.h"
 #include "ingest/worker_sequence.h"
 #include "io/semaphore.h"
@@ -14,14 +13,14 @@ namespace stripecast {
 constexpr size_t kMinUploadBatchBytes = size_t{3} << 20;
 constexpr size_t kMaxUploadBatchUnitCount = 8192;
 
-// Uploads the parts that one source yields together, through concurrent stages: SHA-256, checksums with parity, and
-// sending. A part is a track, or an interleaved rendition.
+// Uploads the parts that one source yields together, through concurrent stages: the caller's hash, checksums with
+// parity, and sending. A part is a track, or an interleaved rendition.
 class UnitPipeline {
  public:
   // A further stage. It runs on a worker, and receives the units in order.
   using UnitObserver = std::function<Result<>(const SplitUnit&)>;
 
-  // `writers` has an entry for each part, which is null if it only gets a manifest, without `sha256`. `replica` has
+  // `writers` has an entry for each part, which is null if it only gets a manifest. `replica` has
   // their stripe layout. `on_written` receives the length of each batch that is finished.
   UnitPipeline(EventLoop& loop, const proto::ReplicaInfo& replica, std::vector<ReplicaWriter*> writers,
                std::function<void(size_t)> on_written, UnitObserver observe_unit = nullptr);
@@ -29,6 +28,7 @@ class UnitPipeline {
   // Waits until the window has room for `units`. Fails if an earlier batch has. One call at a time.
   Task<> AddBatch(std::vector<SplitUnit> units);
   // Returns the manifest of each part, without its init segment and media description, when the nodes have all pieces.
+  // Its `sha256` is that of a track, which covers the units' checksums.
   Task<std::vector<Manifest>> FinishUpload();
 
  private:
@@ -36,7 +36,6 @@ class UnitPipeline {
   struct PartState;
 
   Task<> ProcessBatch(std::shared_ptr<Batch> batch, Permit permit);
-  Task<> HashBatch(const std::shared_ptr<Batch>& batch);
   Task<> ObserveBatch(const std::shared_ptr<Batch>& batch);
   Task<> EncodeBatch(const std::shared_ptr<Batch>& batch);
 
@@ -46,7 +45,6 @@ class UnitPipeline {
   std::shared_ptr<std::deque<PartState>> states_;
   std::shared_ptr<UnitObserver> observe_unit_;
   Semaphore window_;
-  WorkerSequence hashing_stage_;
   WorkerSequence observing_stage_;
   WorkerSequence encoding_stage_;
   TaskGroup batches_;
@@ -57,8 +55,9 @@ struct UploadedPart {
   SourceSummary summary;
 };
 
-// Uploads `source` as one part, with a complete manifest.
+// Uploads `source` as one part, with the source's init segment and media description.
 Task<UploadedPart> UploadPart(EventLoop& loop, std::shared_ptr<UnitSource> source, ReplicaWriter& writer,
-                              std::function<void(size_t)> on_written);
+                              std::function<void(size_t)> on_written,
+                              UnitPipeline::UnitObserver observe_unit = nullptr);
 
 }  // namespace stripecast

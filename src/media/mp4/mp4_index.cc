@@ -199,4 +199,19 @@ class Mp4Indexer {
 
 Result<Mp4Index> IndexMp4File(const InputFile& file) { return Mp4Indexer(file).BuildIndex(); }
 
+bool IsEncryptedMp4(const InputFile& file) {
+  for (uint64_t offset = 0; offset < file.size();) {
+    const Buffer bytes = file.ReadRange(offset, kMaxBoxHeaderSize).value_or(Buffer());
+    const BoxHeader header = ParseBoxHeader(bytes.span(), file.size() - offset);
+    if (header.size < header.header_size || header.size > kMaxHeaderBoxSize) return false;
+    if (header.type == "moov") {
+      const Buffer moov = file.ReadRange(offset, header.size).value_or(Buffer());
+      return std::ranges::any_of(Movie::Parse(moov.span()).value_or(Movie()).tracks, &MovieTrack::is_encrypted);
+    }
+    if (offset == 0 && !HasMp4Signature(bytes.span())) return false;
+    offset += header.size;
+  }
+  return false;
+}
+
 }  // namespace stripecast

@@ -24,4 +24,7 @@ struct Mp4Index {
 // Reads only the headers of the file and its fragments. Fails if it is truncated or they are corrupt.
 Result<Mp4Index> IndexMp4File(const InputFile& file);
 
+// Returns whether `file` is MP4 with an encrypted track; false also if its header cannot be read.
+bool IsEncryptedMp4(const InputFile& file);
+
 }  // namespace stripecast

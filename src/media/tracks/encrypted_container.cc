@@ -47,8 +47,8 @@ class EncryptedContainer : public Container {
     const Result<Mp4Index> index = checked ? IndexMp4File(*file) : ForwardError(checked);
     if (!index) return ForwardError(index);
     if (index->cut_points.empty() || index->has_header_samples) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "the title is encrypted, and the moov box holds samples; package it as fragmented MP4");
+      return MakeError(ErrorCode::kInvalidArgument, "the title is encrypted and {}; package it as fragmented MP4",
+                       index->cut_points.empty() ? "it is not fragmented" : "its moov box holds samples");
     }
     TrackSelection selection;
     const bool needs_video = tracks_.empty() && main_track == MainTrack::kVideo;
@@ -150,32 +150,21 @@ class EncryptedContainer : public Container {
   uint32_t fragment_count_ = 0;
 };
 
-// Returns false also if the header cannot be read, which the readers of clear files then report.
-bool IsEncrypted(const TrackInput& input) {
-  const Result<InputFile> file = InputFile::Concatenate({&input.parts.front().ranges, 1});
-  for (uint64_t offset = 0; file && offset < file->size();) {
-    const Buffer bytes = file->ReadRange(offset, kMaxBoxHeaderSize).value_or(Buffer());
-    const BoxHeader header = ParseBoxHeader(bytes.span(), file->size() - offset);
-    if (header.size < header.header_size || header.size > kMaxHeaderBoxSize) return false;
-    if (header.type == "moov") {
-      const Buffer moov = file->ReadRange(offset, header.size).value_or(Buffer());
-      return std::ranges::any_of(Movie::Parse(moov.span()).value_or(Movie()).tracks, &MovieTrack::is_encrypted);
-    }
-    if (offset == 0 && !HasMp4Signature(bytes.span())) return false;
-    offset += header.size;
-  }
-  return false;
-}
-
 }  // namespace
 
-bool HasEncryptedTrack(const std::vector<TrackInput>& inputs) { return std::ranges::any_of(inputs, IsEncrypted); }
+bool HasEncryptedTrack(const std::vector<TrackInput>& inputs) {
+  return std::ranges::any_of(inputs, [](const TrackInput& input) {
+    const Result<InputFile> file = InputFile::Concatenate({&input.parts.front().ranges, 1});
+    return file && IsEncryptedMp4(*file);
+  });
+}
 
 Result<std::unique_ptr<Container>> OpenEncryptedContainer(MediaInput media) {
   auto container = std::make_unique<EncryptedContainer>();
   for (TrackInput& input : media.streams) {
     if (const Result<> added = container->AddInput(input, media.main_track); !added)
-      return MakeError(added.error().code, "{}: {}", input.name, added.error().message);
+      return input.is_packaged ? MakeError(added.error().code, "{}: {}", input.name, added.error().message)
+                               : ForwardError(added);
   }
   return container;
 }

@@ -170,8 +170,8 @@ Result<> CheckAsf(const InputFile& file) {
 }
 
 // Fails at an aligned block of zeros. `block_size` must exceed any padding of the file's format.
-Result<> CheckZeroRanges(const InputFile& file, size_t block_size) {
-  for (uint64_t offset = 0; offset + block_size <= file.size(); offset += block_size) {
+Result<> CheckZeroRanges(const InputFile& file, size_t block_size, uint64_t begin_offset = 0) {
+  for (uint64_t offset = begin_offset; offset + block_size <= file.size(); offset += block_size) {
     const Result<Buffer> block = file.ReadRange(offset, block_size);
     if (!block) return ForwardError(block);
     if (AsText(block->span()).find_first_not_of('\0') != std::string_view::npos) continue;
@@ -206,7 +206,9 @@ Result<> CheckStructure(const InputFile& file) {
   if (demuxer.HasFormat("asf")) return CheckAsf(file);
   if (demuxer.HasFormat("h264,hevc,m4v")) return CheckZeroRanges(file, 64 << 10);  // Zeros may pad their frames.
   if (demuxer.HasFormat("mov,mpegts,dv") || std::ranges::any_of(demuxer.streams(), MayHaveZeroRanges)) return {};
-  return CheckZeroRanges(file, 4 << 10);
+  // The tags that precede the frames of an audio file are padded with zeros.
+  const bool has_tags = demuxer.HasFormat("aac,ac3,eac3,dts,mp3,flac");
+  return CheckZeroRanges(file, 4 << 10, has_tags ? avio_tell(demuxer.context().pb) : 0);
 }
 
 }  // namespace stripecast

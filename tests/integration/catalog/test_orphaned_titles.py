@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster, kill_process
+from tests.support.media_samples import SUBTITLES
 from tests.support.polling import wait_until
 from tests.support.stored_files import flip_byte, list_replica_files
 from tests.support.title_replicas import list_replicas
@@ -55,3 +56,24 @@ def test_export_from_an_abandoned_group(
     failed = cluster.run("export", "Amélie", "--orphaned", "-o", tmp_path / "partial.mp4", check=False)
     assert failed.returncode == 1 and "no running node has the files of slot" in failed.stderr
     assert not (tmp_path / "partial.mp4").exists()
+
+
+def test_backup_of_tracks_from_an_abandoned_group(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
+    cluster.run("groups", "drain", 0)
+    cluster.run("ingest", make_film(), make_film(seed=1), "--title", "film")
+    (tmp_path / "film.en.srt").write_text(SUBTITLES)
+    cluster.run("tracks", "add", "film", tmp_path / "film.en.srt")
+    (title,) = cluster.run_json("titles")
+    for slot in range(4):
+        cluster.kill_node(1, slot)
+    cluster.run("groups", "drain", 0, "--cancel")
+    cluster.run("groups", "abandon", 1, "--accept-data-loss")
+    cluster.up()
+    wait_until(lambda: len(list_orphaned_nodes(cluster)) == 4, "the returning nodes are orphaned")
+    assert cluster.run_json("titles", "--orphaned") == [title]
+    cluster.run("export", "film", "--orphaned", "--backup", "-o", tmp_path / "film.stripecast")
+    (restored,) = cluster.run_json("ingest", tmp_path / "film.stripecast")
+    assert (restored["tracks"], restored["renditions"]) == (title["tracks"], title["renditions"])

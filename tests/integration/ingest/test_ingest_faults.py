@@ -27,25 +27,31 @@ def find_cluster_files(cluster: LocalCluster, pattern: str) -> set[Path]:
     return set(cluster.directory.glob(f"data/*/replicas/{pattern}"))
 
 
-def ingest_until_step(cluster: LocalCluster, film: Path, step: str) -> subprocess.Popen[bytes]:
+def ingest_until_step(cluster: LocalCluster, film: Path, step: str, *options: str) -> subprocess.Popen[bytes]:
     """Starts the ingest of a title that is named `step`, and returns as soon as it has reached that step."""
     pattern, file_count = INGEST_STEPS[step]
     old_files = find_cluster_files(cluster, pattern)
-    process = subprocess.Popen(cluster.make_command("ingest", film, "--title", step))
+    process = subprocess.Popen(cluster.make_command("ingest", film, "--title", step, *options))
     while len(find_cluster_files(cluster, pattern) - old_files) < file_count:
         assert process.poll() in (None, 0)
         time.sleep(0.0002)
     return process
 
 
+@pytest.mark.parametrize("options", [(), ("--as-tracks",)], ids=["interleaved", "tracks"])
 @pytest.mark.parametrize("target", ["client", "nodes", "headends", "metadata"])
-def test_kill_at_each_step(start_cluster: StartCluster, make_film: MakeFilm, target: str) -> None:
+def test_kill_at_each_step(
+    start_cluster: StartCluster, make_film: MakeFilm, target: str, options: tuple[str, ...]
+) -> None:
     cluster = start_cluster({"headend.catalog.ingest_timeout_s": 15}, group_size=GROUP_SIZE, spares=0, gateways=0)
     film = make_film(60, 2)
+    cluster.run("ingest", film, "--title", "undisturbed", *options)
+    expected_export = cluster.export_title("undisturbed") if options else film.read_bytes()
+    file_count_per_title = 2 * GROUP_SIZE * (2 if options else 1)
     acknowledged_titles = set()
     for step in INGEST_STEPS:
         status = cluster.get_status()
-        ingest = ingest_until_step(cluster, film, step)
+        ingest = ingest_until_step(cluster, film, step, *options)
         if target == "client":
             ingest.kill()
         else:
@@ -56,7 +62,7 @@ def test_kill_at_each_step(start_cluster: StartCluster, make_film: MakeFilm, tar
         wait_for_full_redundancy(cluster)
 
     def has_only_published_files() -> bool:
-        return len(find_cluster_files(cluster, "*")) == 2 * GROUP_SIZE * len(cluster.run_json("titles"))
+        return len(find_cluster_files(cluster, "*")) == file_count_per_title * len(cluster.run_json("titles"))
 
     wait_until(has_only_published_files, "the files of aborted attempts are removed", 60)
     listed_titles = set(cluster.list_title_names())
@@ -64,7 +70,7 @@ def test_kill_at_each_step(start_cluster: StartCluster, make_film: MakeFilm, tar
     assert all(report["damaged_piece_count"] == 0 for report in cluster.run_json("verify"))
     cluster.kill_node(0, 1)
     for name in listed_titles:
-        assert cluster.export_title(name) == film.read_bytes()
+        assert cluster.export_title(name) == expected_export
 
 
 @pytest.mark.sanitized

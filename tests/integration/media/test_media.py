@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import sys
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,16 +23,12 @@ from tests.support.media_samples import (
     encode_media,
     generate_sample,
 )
+from tests.support.title_tracks import compare_media
 
 # Samples share a cluster, and play at the same time because the gateway paces each in real time.
 BATCH_COUNT = 5
 # DASH has the same segments as HLS, so it needs only the samples whose manifests differ most.
 DASH_SAMPLES = {"late-start.ts", "irregular-gops.mp4", "subtitles.mkv"}
-
-
-def compare_media(source: Path, played: Path | str) -> str:
-    command = [sys.executable, compare_playback.__file__, str(source), str(played)]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
 
 
 def find_mismatches(cluster: LocalCluster, source: Path) -> list[str]:

@@ -134,7 +134,7 @@ def test_tracks_that_only_some_renditions_have_are_offered(cluster: LocalCluster
         for index, arguments in enumerate(encodes)
     ]
     title, _ = ingest_title(cluster, *paths)
-    for media_type, content_type, expected in (("AUDIO", "audio", ["en", "fr"]), ("SUBTITLES", "text", ["it", "de"])):
+    for media_type, content_type, expected in (("AUDIO", "audio", ["en", "fr"]), ("SUBTITLES", "text", ["de", "it"])):
         assert title.list_attribute(media_type, "LANGUAGE") == expected
         assert [element.get("lang") for element in title.fetch_adaptation_sets(content_type)] == expected
     check_presentation(title.client)
