@@ -15,6 +15,7 @@ from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import REPOSITORY, run_program
+from tests.support.title_tracks import assert_same_media, check_export_hashes, export_to_file
 
 
 def assert_fails_with(result: subprocess.CompletedProcess[str], expected_message: str) -> None:
@@ -155,8 +156,8 @@ def test_replacement_needs_its_flag_and_several_files_become_renditions(
 
     cluster.run("ingest", *encodes, "--title", "film", "--replace")
     for index, encode in enumerate(encodes):
-        cluster.run("export", "film", "--rendition", index, "-o", tmp_path / "output")
-        assert (tmp_path / "output").read_bytes() == encode.read_bytes()
+        assert_same_media(encode, export_to_file(cluster, "film", tmp_path / "output", "--rendition", index))
+    check_export_hashes(cluster, "film")
 
 
 def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: MakeFilm) -> None:

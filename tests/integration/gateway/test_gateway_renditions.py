@@ -16,7 +16,7 @@ from tests.support.hls_client import (
     start_until_refused,
 )
 from tests.support.local_cluster import LocalCluster, kill_process
-from tests.support.media_samples import AAC, H264, TWO_LANGUAGES, encode_media
+from tests.support.media_samples import H264, encode_media
 from tests.support.polling import wait_until
 from tests.support.stream_records import sum_metric
 
@@ -123,14 +123,11 @@ def test_more_renditions_than_sessions_each_with_its_own_audio(cluster: LocalClu
     assert len(video_segments) == 6
 
 
-def test_audio_that_only_a_middle_rendition_has_is_reserved(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_audio_that_only_a_middle_rendition_has_is_reserved(start_cluster: StartCluster) -> None:
     cluster = start_cluster({"gateway.worker_threads": 1}, group_size=3)
-    english = "-metadata:s:a:0 language=eng"
-    films = [
-        encode_media(tmp_path / f"{index}.mp4", f"{H264} {AAC} -s {160 * index}x{90 * index} {tracks}")
-        for index, tracks in enumerate((english, TWO_LANGUAGES, english), start=1)
-    ]
-    url = ingest_film(cluster, *films)
+    # Three interleaved renditions with English audio. The second also has French audio.
+    cluster.run("ingest", Path(__file__).with_name("interleaved-ladder-0.3.0.stripecast"))
+    url = issue_url(cluster, "film")
     rates_mbit = sorted(rendition["bitrate_mbit"] for rendition in cluster.run_json("titles")[0]["renditions"])
     assert rates_mbit[1] > 1.5 * rates_mbit[0]
     expected_mbit = pytest.approx(rates_mbit[2] + rates_mbit[1], rel=0.03)
