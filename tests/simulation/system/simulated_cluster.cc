@@ -69,10 +69,10 @@ void SimulatedServer::SetPaused(bool is_paused) {
   if (process_) process_->SetPaused(is_paused);
 }
 
-double SimulatedServer::ReadCounter(std::string_view name) {
-  if (!process_) return 0;
+prometheus::ClientMetric SimulatedServer::ReadMetric(std::string_view name) {
+  if (!process_) return {};
   const auto families = process_->runtime().metrics.Collect();
-  return std::ranges::find(families, name, &prometheus::MetricFamily::name)->metric.front().counter.value;
+  return std::ranges::find(families, name, &prometheus::MetricFamily::name)->metric.front();
 }
 
 const Membership* SimulatedServer::FindMembership() {

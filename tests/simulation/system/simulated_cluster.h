@@ -25,14 +25,17 @@ class SimulatedServer {
   void Kill();
   void CutPower();
   void SetPaused(bool is_paused);
-  // Returns 0 if the server is down.
-  [[nodiscard]] double ReadCounter(std::string_view name);
+  // Both return 0 if the server is down.
+  [[nodiscard]] double ReadCounter(std::string_view name) { return ReadMetric(name).counter.value; }
+  [[nodiscard]] double ReadGauge(std::string_view name) { return ReadMetric(name).gauge.value; }
   [[nodiscard]] SimulatedHost& host() const { return host_; }
   [[nodiscard]] SimulatedServer* copy() const { return copy_.get(); }
   // Only for a node. Returns null unless it is running and has recovered.
   [[nodiscard]] const Membership* FindMembership();
 
  private:
+  prometheus::ClientMetric ReadMetric(std::string_view name);
+
   SimulatedWorld& world_;
   SimulatedHost& host_;
   Program program_;
