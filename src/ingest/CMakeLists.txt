@@ -1,2 +1,3 @@
 stripecast_add_library(ingest DIRECTORIES . export tracks upload DEPENDS stripecast_client_api stripecast_media)
 stripecast_add_library(ingest_planner DIRECTORIES backup planner DEPENDS stripecast_ingest)
+stripecast_add_library(ingest_transcode DIRECTORIES transcode DEPENDS stripecast_media)

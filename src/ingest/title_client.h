@@ -46,6 +46,8 @@ struct IngestRequest {
   std::vector<TrackSplitterFactory> splitters;
   std::function<bool()> stays_interleaved;  // Optional. It runs on a worker.
   std::optional<StoredTracks> stored_tracks;
+  // If `splitters` read encodes of a master: the source_sha256 to record for each.
+  std::vector<std::string> master_sha256s;
 };
 
 struct IngestResult {

@@ -2,7 +2,9 @@
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/revocation_backup.h"
 #include "cli/commands/text_format.h"
+#include "cli/commands/title_encoder.h"
 #include "cli/commands/title_format.h"
+#include "cli/config/config_file.h"
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/former_sources.h"
 #include "ingest/planner/ingest_plan.h"
@@ -126,10 +128,16 @@ class IngestCommand {
                  "Publish a new version of an existing title; its viewers keep the old one");
     app.add_flag("--as-tracks", stores_tracks_,
                  "Also store a single MPEG-TS or fragmented MP4 file as tracks, not unchanged");
+    CLI::Option* encode =
+        app.add_flag("--encode", is_encoding_, "Encode each file into a ladder of H.264 and AAC first");
+    app.add_option("--profile", profile_path_, "A TOML file with the ladder's sizes and rates")
+        ->type_name("FILE")
+        ->needs(encode);
     app.add_option("-j,--jobs", job_count_, "Titles to save at once [4]")->check(MakeRangeValidator(1, 64));
   }
 
   void Run(CommandContext& context) {
+    const auto profile = profile_path_ ? ReadConfigFile<EncodeProfile>(*profile_path_) : EncodeProfile();
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
                        stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault);
     for (const auto& [path, reason] : plan_.skipped_files) {
@@ -148,10 +156,15 @@ class IngestCommand {
                             revocation_count == 1 ? "" : "s"));
     }
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
+    std::optional<TitleEncoder> encoder;
+    if (is_encoding_) {
+      encoder.emplace(session, profile, is_replacing_);
+      job_count_ = 1;  // One encode uses all cores.
+    }
     size_t started_count = 0;
     for (size_t reported_count = 0; reported_count < plan_.titles.size(); ++reported_count) {
       while (started_count < std::min(reported_count + job_count_, plan_.titles.size())) {
-        StartTitle(session.GetRuntime().loop, *client, started_count++);
+        StartTitle(session.GetRuntime().loop, *client, encoder, started_count++);
       }
       if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
       const auto finished = finished_.extract(finished_.begin());
@@ -162,14 +175,19 @@ class IngestCommand {
   }
 
  private:
-  void StartTitle(EventLoop& loop, TitleClient& client, size_t index) {
-    const PlannedTitle& title = plan_.titles[index];
+  void StartTitle(EventLoop& loop, TitleClient& client, std::optional<TitleEncoder>& encoder, size_t index) {
+    PlannedTitle& title = plan_.titles[index];
     auto store_result = [this, index](Result<IngestResult> result) {
       UpdateProgress(index, 1);
       finished_.emplace(index, std::move(result));
       if (on_finished_) std::exchange(on_finished_, nullptr)({});
     };
     if (!title.validity) return store_result(ForwardError(title.validity));
+    if (encoder) {
+      const auto saved = encoder->EncodeTitle(title);
+      if (!saved) return store_result(ForwardError(saved));
+      if (*saved) return store_result(IngestResult{.title = **saved, .was_already_saved = true});
+    }
     IngestRequest request = title.MakeRequest();
     request.replace = is_replacing_;
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
@@ -237,6 +255,8 @@ class IngestCommand {
   std::vector<std::string> paths_;
   CLI::Option* title_option_ = nullptr;
   bool is_replacing_ = false;
+  bool is_encoding_ = false;
+  std::optional<std::string> profile_path_;
   bool stores_tracks_ = false;
   size_t job_count_ = 4;
   bool is_json_ = false;

@@ -64,6 +64,14 @@ class TableReader {
     ReadTable(*value.as_table(), options, key_prefix_ + known_keys_.back() + ".");
   }
 
+  template <typename Options>
+    requires requires(Options options, TableReader reader) { options.VisitFields(reader); }
+  void ReadValue(const toml::node& value, std::vector<Options>& tables) const {
+    if (!value.is_array_of_tables()) RejectValue(value, "an array of tables");
+    tables.clear();
+    for (const toml::node& element : *value.as_array()) ReadValue(element, tables.emplace_back());
+  }
+
   [[nodiscard]] int64_t ReadInteger(const toml::node& value, int64_t minimum, int64_t maximum) const;
   [[noreturn]] void RejectValue(const toml::node& value, std::string_view expected) const;
   void RejectUnknownKeys() const;

@@ -101,27 +101,6 @@ Result<> AddRenditions(const IngestSource& source, const std::shared_ptr<Timelin
   return {};
 }
 
-PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
-                       TitleLayout layout) {
-  PlannedTitle title{.name = sources.front().title_name};
-  const auto loader = std::make_shared<TimelineLoader>(sources);
-  for (const IngestSource& source : sources) {
-    title.files.push_back(source.path);
-    if (title.validity)
-      title.validity =
-          source.is_backup ? AddBackup(source.path, sources.size() == 1, title) : AddRenditions(source, loader, title);
-  }
-  const IngestSource& first = sources.front();
-  if (layout == TitleLayout::kDefault && sources.size() == 1 && !first.is_package)
-    title.stays_interleaved = [path = first.path, is_backup = first.is_backup] {
-      return is_backup || CanStoreUnchanged(path);
-    };
-  if (layout == TitleLayout::kInterleaved) title.stays_interleaved = [] { return true; };
-  title.name = name.value_or(title.name);
-  if (title.validity) title.validity = ValidateTitleName(title.name);
-  return title;
-}
-
 IngestSources FindSources(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
   IngestSources found;
   std::vector<std::filesystem::path> files;
@@ -154,7 +133,29 @@ IngestRequest PlannedTitle::MakeRequest() const {
           .renditions = renditions,
           .splitters = splitters,
           .stays_interleaved = stays_interleaved,
-          .stored_tracks = stored_tracks};
+          .stored_tracks = stored_tracks,
+          .master_sha256s = master_sha256s};
+}
+
+PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
+                       TitleLayout layout) {
+  PlannedTitle title{.name = sources.front().title_name, .sources = {sources.begin(), sources.end()}};
+  const auto loader = std::make_shared<TimelineLoader>(sources);
+  for (const IngestSource& source : sources) {
+    title.files.push_back(source.path);
+    if (title.validity)
+      title.validity =
+          source.is_backup ? AddBackup(source.path, sources.size() == 1, title) : AddRenditions(source, loader, title);
+  }
+  const IngestSource& first = sources.front();
+  if (layout == TitleLayout::kDefault && sources.size() == 1 && !first.is_package)
+    title.stays_interleaved = [path = first.path, is_backup = first.is_backup] {
+      return is_backup || CanStoreUnchanged(path);
+    };
+  if (layout == TitleLayout::kInterleaved) title.stays_interleaved = [] { return true; };
+  title.name = name.value_or(title.name);
+  if (title.validity) title.validity = ValidateTitleName(title.name);
+  return title;
 }
 
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name,

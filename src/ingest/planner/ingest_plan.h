@@ -16,11 +16,13 @@ struct PlannedTitle {
 
   std::string name;
   std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
-  // These four are as in IngestRequest.
+  std::vector<IngestSource> sources;
+  // These five are as in IngestRequest.
   std::vector<UnitSourceFactory> renditions;
   std::vector<TrackSplitterFactory> splitters;
   std::function<bool()> stays_interleaved;
   std::optional<StoredTracks> stored_tracks;
+  std::vector<std::string> master_sha256s;
   // For each rendition; null for one from a backup. Once one of these or a factory has been called, they hold the
   // title's segment lists until all are destroyed.
   std::vector<std::function<Result<MediaInput>()>> inputs;
@@ -36,6 +38,10 @@ struct IngestPlan {
   std::vector<SkippedFile> skipped_files;
   std::vector<std::filesystem::path> backups;  // The valid ones, with or without a title. Each may have revocations.
 };
+
+// `sources` give the renditions of the title. Without `name`, the first one names it.
+PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
+                       TitleLayout layout);
 
 // Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise
 // each is a title.

@@ -122,7 +122,8 @@ class SourceContent : public IngestContent {
   Task<proto::PublishIngestRequest> UploadTracks(IngestAttempt& attempt) {
     TrackUpload upload(attempt);
     for (size_t index = 0; index < readers_.size(); ++index) {
-      const auto summary = co_await upload.UploadSource(readers_[index]);
+      const std::string digest = request_.master_sha256s.empty() ? "" : request_.master_sha256s[index];
+      const auto summary = co_await upload.UploadSource(readers_[index], digest);
       if (!summary) co_return ForwardError(summary);
       AddWarnings(index, summary->source, attempt.result());
     }

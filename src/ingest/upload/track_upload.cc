@@ -52,7 +52,7 @@ TrackUpload::TrackUpload(IngestAttempt& attempt, proto::TitleLocation base,
     known_tracks_[index] = {manifest, ParseMediaDescription(manifest)};
 }
 
-Task<SplitSummary> TrackUpload::UploadSource(TrackReader& reader) {
+Task<SplitSummary> TrackUpload::UploadSource(TrackReader& reader, std::string source_sha256) {
   auto pass = co_await UploadPass(reader, /*skips_known_audio=*/true);
   if (!pass) co_return ForwardError(pass);
   std::vector<std::optional<uint32_t>> known_indexes = FindKnownAudio(*pass);
@@ -66,7 +66,7 @@ Task<SplitSummary> TrackUpload::UploadSource(TrackReader& reader) {
   const auto first_new_index = static_cast<uint32_t>(title_.title().tracks_size());
   QueueSubtitles(std::move(pass->summary.subtitles), pass->tracks.front().manifest.timeline.duration());
   proto::RenditionInfo rendition;
-  rendition.set_source_sha256(pass->summary.source.source_sha256);
+  rendition.set_source_sha256(!source_sha256.empty() ? source_sha256 : pass->summary.source.source_sha256);
   bool is_digest_valid = true;
   for (size_t track = 0; track < known_indexes.size(); ++track) {
     Manifest& manifest = pass->tracks[track].manifest;

@@ -18,7 +18,8 @@ class TrackUpload {
                        const std::map<uint32_t, Manifest>& base_manifests = {});
 
   // Uploads the video and audio of `reader`, and queues its subtitles. A source with video becomes a rendition.
-  Task<SplitSummary> UploadSource(TrackReader& reader);
+  // `source_sha256`, unless it is empty, replaces the hash of that source.
+  Task<SplitSummary> UploadSource(TrackReader& reader, std::string source_sha256 = "");
   // `tracks` are those of one source. Their units last for `duration`.
   void QueueSubtitles(std::vector<proto::SubtitleTrack> tracks, Duration duration);
   // Uploads a track that was stored before.

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "ingest/transcode/encode_profile.h"
+#include "ingest/transcode/master.h"
+
+namespace stripecast {
+
+struct LadderRung {
+  bool operator==(const LadderRung&) const = default;
+
+  int width = 0;
+  int height = 0;
+  uint32_t max_kbit = 0;
+};
+
+// Returns the renditions for `video`, the smallest first. None is larger than the source. If the profile has a larger
+// rendition, the last one has the source's size. Throws if the profile is incomplete.
+std::vector<LadderRung> PlanLadder(const Master::Video& video, const EncodeProfile& profile);
+
+// The names of an encode's files in its working directory.
+std::string GetRenditionFileName(size_t rung_index);
+std::string GetSubtitleFileName(size_t subtitles_index);
+
+// Returns FFmpeg's output arguments, which decode the master once and encode each audio track once. Every rendition's
+// file gets all audio tracks, and has its keyframes at the same frames.
+std::vector<std::string> MakeOutputArguments(const Master& master, const EncodeProfile& profile);
+
+}  // namespace stripecast
