@@ -37,13 +37,12 @@ There stays one credential for pushed units, unit requests and leases. Only head
 
 ```proto
 message Ticket {
-  // Present fields, without lower_renditions and its groups once a version's tracks share a group. Then replica_id and
-  // seed are those of the version, and these two replace `rendition`:
+  // For tracks, seed is the copy's, and replica_id and audio_replica_id are those of the two reserved tracks.
   uint32 track_revision = 21;  // A playback keeps it, so an added dub changes no name under a player.
   bytes track_mask = 22;       // A bit for each track of that revision. A signed URL's highest resolution clears bits.
 
   enum Delivery {
-    PUSH = 0;      // The viewer library. Subscribe accepts only this value, once gateways no longer use it.
+    PUSH = 0;      // The viewer library. Subscribe treats any other ticket like this one.
     GATEWAY = 1;   // Unit requests from gateways, under a lease.
     DIRECT = 2;    // Unit requests from a loader, and from gateways as its last resort.
     CDN = 3;       // reserved_bits_per_second is 0; misses are charged to the CDN's own stream.

@@ -192,7 +192,6 @@ its own group. Stream records with `lower_renditions` in another group lose thos
 | Part | Files | Work |
 |---|---|---|
 | 2. Ingest and commands | `ingest`, `cli` but `play`, `media/demux/package`, `media/tracks` | Uploading the units of `TrackSplitter` and discarding a first pass, audio and subtitles without video, export, backups, `tracks`, `titles convert`, `key_systems` and HLS keys, encrypted periods |
-| 3. Streams and the viewer | `auth`, `headend/{admission,streams}`, `protocol/viewer.proto`, `node/{push,positions}`, `client`, `play`, `tools/load` | Delete streams that span groups. Masks, prices, subscriptions with several tracks |
 | 4. Gateway | `gateway`, `packaging`, `web` | A `Presentation` of tracks, the new names, key signalling, the browser tests with ClearKey |
 
 Ingest starts to write tracks in the last commit, when parts 3 and 4 can play them.

@@ -370,8 +370,8 @@ void ChainExecutor::FinishHop(Hop& hop, const Outcome& outcome) {
   const auto shareable = shareable_chains_.find(hop.result_key);
   if (shareable != shareable_chains_.end() && shareable->second == hop.id) shareable_chains_.erase(shareable);
   for (auto& completion : hop.completions) {
-    loop_.Post(
-        lifetime_.Bind([completion = std::move(completion), outcome]() mutable { completion(std::move(outcome)); }));
+    loop_.Post(lifetime_.Bind(
+        [completion = std::move(completion), outcome = outcome]() mutable { completion(std::move(outcome)); }));
   }
   for (const DiskScheduler::OperationId read : hop.reads) disk_scheduler_.Cancel(read);
   hops_.erase(ChainId{hop.id});

@@ -76,6 +76,8 @@ TEST_F(DualFaultTest, AChainBypassesASlowSurvivor) {
   SlowDownDisk(4);
   world_.RunFor(35s);
   ExpectContinuity(20);
+  // The degraded group has detected the lagging node.
+  for (Player& player : players_) EXPECT_EQ(player.events.exclusion_reasons.back(), "suspected by its group");
 }
 
 TEST_F(DualFaultTest, TwoDisksSlowDownAtOnce) {
