@@ -456,6 +456,7 @@ paths:
       parameters:
         - {name: confirmed, in: query, schema: {type: boolean}}
         - {name: cached, in: query, schema: {type: boolean}}
+        - {name: replicas, in: query, description: "With false, `replicas` is empty.", schema: {type: boolean, default: true}}
       security: [{backend: []}, {ingest: []}]
       responses:
         "200":

@@ -1,12 +1,13 @@
-# Account shards and moving streams: interfaces
+# Account shards
 
-Status: designed, not built. [playback-credential.md](playback-credential.md) has the credential and the record's fields.
+Status: built, but for moving a playing stream (last section). [docs/accounts.md](../docs/accounts.md) has the behavior, and
+[docs/formats/positions.md](../docs/formats/positions.md) the keys.
 
 ## Problem
 
-A listing, a check of `max_streams` and a revocation ask every group. At 125 groups, a listing is 2,207 packets and 2.2 ms of each of 1,000
-nodes, which limits "continue watching" to about 350 calls a second; 5,000 are needed. One unavailable group fails them all, and also fails
-keyed starts in healthy groups, because a key's stream id is derived from its title's home group.
+A listing, a check of `max_streams` and a revocation asked every group. At 125 groups, a listing was 2,207 packets and 2.2 ms of each of 1,000
+nodes, which limited "continue watching" to about 350 calls a second; 5,000 are needed. One unavailable group failed them all, and also failed
+keyed starts in healthy groups, because a key's stream id was derived from its title's home group.
 
 ## Options
 
@@ -17,63 +18,56 @@ keyed starts in healthy groups, because a key's stream id is derived from its ti
 | A Bloom filter of accounts for each group | Saves reads only for accounts with few titles, and unknown still fails the call |
 | A shard in three groups, with quorums of two (chosen) | A call costs the same at any size, and survives the loss of one group. It reuses the position store and its merge rule |
 
-## Identifiers
+The alternatives below were rejected by reasoning, unless they have a figure.
 
-`shard = HashAccount(account) % 4096`; without an account, the hash is that of the idempotency key, or random. A signed URL without an account
-takes the shard of its own id.
+## What the first design got wrong
 
-All 64 bits of an old stream id are in use: 14 name the home group, and the rest are uniform. So no bit can mark a new id. The 14 bits are
-divided instead: values below 12,288 stay group indexes, and `12,288 + shard` names a shard. A cluster with a group index of 12,288 or more
-must be refused at the upgrade; an index is used up only by forming a group. An old link id is 64 random bits, so it cannot be told from a new one.
-A revocation by link id alone therefore goes to the shard of the id's low 12 bits, and new ids get their account's shard in those bits.
-Opening an old link reads two shards, the account's and the id's, until it expires after at most 30 days. The first idea, a flag in the id,
-would have misrouted half of the old links.
-
-## Shard map
-
-```proto
-message ShardMap {
-  uint64 epoch = 1;                  // One entry of the catalog stamp, so it outlives etcd.
-  repeated uint32 groups = 2;        // The members. A shard is in the three with the highest Hash(shard, group_id).
-  repeated uint32 next_groups = 3;   // During a move: writes need a quorum in both sets, and reads use `groups`.
-}
-```
-
-The map lists members, not 4,096 assignments, because each node stores the stamp. Adding a group moves 3/N of the shards' copies. Every shard
-request carries the epoch; a node with a later one refuses it with a typed reason and its map. An epoch ends a move only after each new holder
-has verified its import. With fewer than three members, a shard is in all of them: listings and revocations need each, and a start needs one.
-
-## Records and operations
-
-A shard stores the existing `StreamRecord`, as a *shard copy* that names the serving group, and the existing revocation records. Nodes index
-records by account already. The merge rule is unchanged, so repeated and delayed writes stay harmless.
-
-| Operation | Sent to | Contents |
+| It had | Built instead | Why |
 |---|---|---|
-| `ReadAccount` | A read quorum of two groups, by any head-end | The account's copies and revocations. It serves listings, signing and the check of a URL |
-| `RecordStart` | The shard's owner | The new copy and its idempotency token; returns the earlier stream for a repeated token, and `permission_denied` after a revocation |
-| `RecordUse` | The shard's owner, from the serving group's | The viewer has connected. The owner applies `max_streams`, and revokes in the serving groups |
-| `RecordPositions` | Two groups, in one batch for each destination and second | At a stop, pause or seek, and every 30 s. A stop sets `is_final` |
-| `Revoke` | The shard's owner | Stores the revocation, then ends each listed stream in its serving group |
+| An owner for each shard, with five operations | No owner. One request, `AccessShards`, reads and merges in one step on each node | Two such requests whose quorums intersect cannot both miss each other, which orders a start and a revocation. The ballots of limit checks already tolerated overlap. A dead head-end would have taken the quorum of many shards |
+| Copies under the stream's own id | A key whose first 12 bits come from the account | The archive is ordered by id, so a listing would have read one file for each stream, after probing 4,112 indexes |
+| The shard in place of every id's home group | Ids keep their home group, and give up 12 random bits for the shard. Only a key's id has none | Old and new ids take the same path, and the pointers stay the fast one. Fourteen random bits would collide for a busy account, so they became a serial number |
+| The map in the catalog's stamp | A record in every group's position store | The node that must refuse an old map has it on the same disk as the shard, with the same catch-up. The fence of the lowest group's owner orders the maps, so etcd has no part |
+| A search of all groups until the migration ends | The migration is the first move, and lists are `unavailable` until then | It deletes the search. The same move rebuilds the shards after a double abandonment |
+| A copy of each old revocation in its shard | Old ones stay in every group until they expire | A backup, and some records of 0.2.0, have only a hash, from which no shard follows |
 
-The shard's owner is the owner of its first available group, so it fails over as groups do, with their ballots and without etcd. A start
-reserves in the serving group first and is then recorded; it is answered only after both. A revocation that races with it either finds the copy
-or refuses it. An unrecorded reservation has no viewer, and expires after 30 s.
+I also considered one record for each account, with a list of streams. It needs no new query, but an account with 100,000 streams would be
+rewritten at each of its starts. For keys, I first planned a write-once register (Disk Paxos) that names the coordinator. It is not needed: all
+coordinators derive the same id, and if two grant it in different groups, the registration with the later epoch wins and the other group yields.
 
-A revocation is acknowledged when the shard has it, and each serving group has fenced the stream and waited for its gateways' leases. A serving
-group that is unavailable makes the call fail; it reads the shards of its reservations before it admits or renews again.
+## Why each operation reads the shard
 
-## Moving a stream
+A stream that resumes elsewhere while its home group is down leaves no pointer there. When that group returns, its record is stale, and nothing
+tells it so. So the owner merges the shard's copy into every operation, which costs one more round of 16 requests. The same read replaces each
+group's set of all revocations. It also makes the shard a witness against a group that was reverted to volume snapshots: stopped streams and revocations are
+exact, and a stream that was playing loses up to 30 s. An error for that last case needs proof of the revert, and a copy that is ahead of the group's
+record is none, since it can stem from a report that reached only one node.
 
-1. The shard's owner reserves the stream on another replica with the next resume epoch, and records that.
-2. The old group stores a pointer, and its nodes pass the new grant's group to the viewer, loader or gateway.
-3. The viewer switches at a unit boundary. The old reservation ends once the new group has seen it.
+## Bugs that the tests found before the first commit
 
-If the old group does not answer, step 2 is skipped: the viewer asks for a renewal with its own position, and the shard's epoch fences the old record.
-A resume without the serving group succeeds if the copy is final or the request has `position_s`. Otherwise it is `unavailable`, unless the request
-sets `allow_stale_position`. Listings mark such entries `is_stale`.
+- A group that returned after five minutes kept its fenced viewer. Its periodic copy is answered with a contradicting one only from memory, and the
+  stream had meanwhile ended elsewhere and been archived. A node now loads an archived copy before it merges one that is not final.
+- In 3 of 40 simulator seeds, a list had no titles' names. It read the revocations after it had checked the catalog, and etcd was wiped in between.
 
-## Migration
+## Limits
 
-Each group scans its store once, writes a shard copy of each record and revocation, and then stores a mark. Until every group has its mark,
-a listing also reads the unmarked groups, as today, so it never omits a title.
+- With two groups, a start needs only one, so a key can get a second stream if the groups fail in turn. No quorum of two tolerates a fault.
+- A draining group leaves the shards at once, so three groups with one draining behave as two.
+- A move has each group's owner scan a read quorum of its nodes, filtered by shard there. If the receiving nodes imported instead, as for a removed
+  group's positions, removing one of 125 groups would make each node serve about 1,000 scans.
+- A rebuild writes each stream of 0.3.0 up to three times, to the shards of its id, account and link, which are unrelated. It was run only on small clusters.
+- The copies are about three more records for each stream, so the positions take about four times the disk space.
+
+## Measurements
+
+RESULTS
+
+## Moving a playing stream (not built)
+
+A stopped stream, or one with `allow_stale_position`, already continues without its group: `StreamLocator` lets the copy replace the record, the
+registration of the next epoch fences the old one, and `YieldStream` ends the old reservation when that group returns. What remains:
+
+1. `Renew` takes the viewer's own position, which makes a copy that is not final usable, as `allows_stale_position` does.
+2. For a drain or a shortfall, the owner starts a `Renew` with the scope `REPLICAS`, which reserves before it releases, and the old group's nodes pass
+   the new grant's group to the viewer, loader or gateway.
+3. The viewer switches at a unit boundary. The old reservation must last until the new group has seen it; `YieldStream` ends it at once today.

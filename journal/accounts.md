@@ -1,5 +1,7 @@
 # Accounts without an account store
 
+Superseded in 0.4 by [account shards](account-shards.md).
+
 A backend could reach a stream only by its id, and a viewer whose stream was revoked reloaded the signed URL and played on.
 
 Only the chosen option was built; the others were rejected by reasoning, not by measurement.

@@ -103,10 +103,6 @@ message StreamRecord {
   // Gateway's cache. From the copy with the highest (epoch, generation, sequence); it replaces download_state.
   int64 fetched_until_us = 17;  // A player without reports loses its reservation 60 s after it would have played this.
 
-  // Account shards. Set only in a shard's copy, whose ticket names the serving group.
-  uint64 final_epoch = 18;      // Maximum. The copy is final while this equals ticket.resume_epoch, so an admission ends that by itself.
-  fixed64 key_hash = 19;        // Of the idempotency key. Stream ids then no longer derive from it.
-
   // Viewing records. One entry for each viewer_epoch, merged by the maximum of each field.
   message Viewing {
     uint64 viewer_epoch = 1;
@@ -120,7 +116,7 @@ message StreamRecord {
 }
 ```
 
-Each of these merges by a maximum or with an existing version, so the merge stays independent of order and repetition. Finality is an epoch rather than a flag, because a flag could not be cleared
-by a merge. A gateway that takes over a playback continues the total that it reads from the record. A move is a `Renew` with the scope `REPLICAS`, which already reserves before it releases; it needs
+Each of these merges by a maximum or with an existing version, so the merge stays independent of order and repetition. A
+gateway that takes over a playback continues the total that it reads from the record. A move is a `Renew` with the scope `REPLICAS`, which already reserves before it releases; it needs
 only a position from the viewer, `optional int64 position_us = 7`, for a lost group. `is_stopping`, `report_sequence` and `stopped_epoch` of gateways exist for takeovers, and go with them.
 A revocation of a title's streams is one more revocation record, with `ticket.title_id`, which the credential already has.

@@ -40,7 +40,7 @@ void SendTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
                       {"has_more", false},
                       {"next_after", ""}});
     };
-    return catalog.LocateTitle(link.title(), call.ContinueWith(send_title));
+    return catalog.LookUpTitle(link.title(), call.ContinueWith(send_title));
   }
   const auto send_page = [call, link](const proto::TitlePage& page) {
     Json titles = Json::array();

@@ -11,9 +11,11 @@ from pathlib import Path
 import pytest
 
 from tests.support.backend import Backend
+from tests.support.api_calls import list_group_nodes
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import compile_preload_library
+from tests.compatibility.stored_accounts import POSITION_S, ExpectedAccounts
 from tests.compatibility.stored_cluster import MIRROR_LEVEL, STORED_HOST, ExpectedState
 from tests.support.stored_files import read_node_metric
 from tests.support.title_replicas import count_replica_files, list_replicas
@@ -111,3 +113,46 @@ def test_conversion_keeps_media_and_positions(
         )
     assert list_positions() == positions
     check_resume(cluster, expected)
+
+
+def test_stored_accounts_move_to_their_shards(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    directory = tmp_path / "cluster-0"
+    directory.mkdir()
+    archive_path = Path(__file__).with_name("stored_accounts_0.3.0.tar.xz")
+    subprocess.run(["tar", "--extract", "--file", archive_path, "-C", directory], check=True)
+    expected = ExpectedAccounts(**json.loads((directory / "expected.json").read_text()))
+    set_wall_clock(monkeypatch, tmp_path, expected.unix_time_s + 86400)
+    cluster = start_cluster(link_mbit=1000)
+    backend = Backend(cluster)
+
+    def check_accounts() -> None:
+        for account in ("customer-1", "customer-2"):
+            streams = cluster.run_json("accounts", "positions", account)
+            stream_ids = {
+                key for key, request in expected.requests_by_stream_id.items() if request["account"] == account
+            }
+            assert {stream["stream_id"] for stream in streams} == stream_ids
+            assert all(stream["position_s"] == POSITION_S and not stream["is_stale"] for stream in streams)
+        for stream_id in expected.requests_by_stream_id:
+            assert backend.call("GET", stream_id).json["position_s"] == POSITION_S
+        for stream_id in expected.revoked_stream_ids:
+            assert backend.call("POST", stream_id, "resume").status == 403
+        assert [cluster.request("POST", "/v1/url-checks", link).status for link in expected.revoked_links] == [403, 403]
+
+    check_accounts()
+    assert cluster.request("POST", "/v1/url-checks", expected.open_link).status == 200
+    lost_group = backend.call("GET", expected.revoked_stream_ids[0]).json["group"]
+    lost_nodes = list_group_nodes(cluster, lost_group)
+    cluster.kill_processes(*lost_nodes)
+    wait_until(lambda: backend.call("GET", expected.open_link_stream_id).status == 200, "the shard answers")
+    check_accounts()
+    revoked = cluster.run_json("accounts", "revoke-url", expected.open_link["link_id"])
+    assert [stream["stream_id"] for stream in revoked] == [expected.open_link_stream_id]
+
+    cluster.start_processes(*lost_nodes)
+    wait_until(lambda: all(group["redundancy"] == "full" for group in cluster.get_status()["groups"]), "recovery")
+    assert backend.call("POST", expected.open_link_stream_id, "resume").status == 403
+    for stream_id, request in expected.requests_by_stream_id.items():
+        assert backend.admit(**request).json["stream_id"] == stream_id

@@ -98,8 +98,12 @@ void CatalogApi::LocateTitle(const std::string& name, Completion<proto::TitleLoc
   CallApi(client_, {"GET", GetTitlePath(name)}, std::move(done));
 }
 
-void CatalogApi::LocateCachedTitle(const std::string& name, Completion<proto::TitleLocation> done) {
-  CallApi(client_, {"GET", GetTitlePath(name) + "?cached=true"}, std::move(done));
+void CatalogApi::LookUpTitle(const std::string& name, Completion<proto::TitleLocation> done) {
+  CallApi(client_, {"GET", GetTitlePath(name) + "?replicas=false"}, std::move(done));
+}
+
+void CatalogApi::LookUpCachedTitle(const std::string& name, Completion<proto::TitleLocation> done) {
+  CallApi(client_, {"GET", GetTitlePath(name) + "?replicas=false&cached=true"}, std::move(done));
 }
 
 void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {

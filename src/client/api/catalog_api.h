@@ -48,8 +48,10 @@ class CatalogApi {
   void ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done);
   void ListPreparedTitles(Completion<std::vector<proto::TitleInfo>> done);
   void LocateTitle(const std::string& name, Completion<proto::TitleLocation> done);
-  // Needs no etcd for a title that the head-end knows. The version may be outdated, which an admission then reports.
-  void LocateCachedTitle(const std::string& name, Completion<proto::TitleLocation> done);
+  // As LocateTitle, but without the replicas, whose size grows with the number of groups that have the title.
+  void LookUpTitle(const std::string& name, Completion<proto::TitleLocation> done);
+  // Also needs no etcd for a title that the head-end knows. The version may be outdated, which an admission reports.
+  void LookUpCachedTitle(const std::string& name, Completion<proto::TitleLocation> done);
   // The title is unlisted at once; its data is removed when its admitted streams have ended.
   void DeleteTitle(const std::string& name, Completion<> done);
 

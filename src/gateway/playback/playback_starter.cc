@@ -34,7 +34,7 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
     SetTitle(*start, location ? location->title() : proto::TitleInfo());
     FinishLookup(start, {});
   };
-  CatalogApi(table_.headend()).LocateCachedTitle(start->claims.link().title(), handle_title);
+  CatalogApi(table_.headend()).LookUpCachedTitle(start->claims.link().title(), handle_title);
   StreamApi(table_.headend())
       .CheckLink(start->claims.link(), std::bind_front(&PlaybackStarter::FinishLookup, this, start));
 }
@@ -161,7 +161,7 @@ void PlaybackStarter::RestartIfReplaced(const std::shared_ptr<Start>& start, con
     SetTitle(*start, location->title());
     RequestAdmission(start, Claimant::kNewPlayback);
   };
-  CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
+  CatalogApi(table_.headend()).LookUpTitle(start->claims.link().title(), handle_title);
 }
 
 void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission) {

@@ -33,7 +33,11 @@ Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
   const Result<> current =
       call.GetParameter("cached") == "true" ? Result<>() : context.store.CheckTitleIsCurrent(title);
   if (!current) return ForwardError(current);
-  return ConvertMessageToJson(context.LocateVersion(title, *FindCurrentVersion(title)));
+  const proto::TitleInfo& version = *FindCurrentVersion(title);
+  if (call.GetParameter("replicas") != "false") return ConvertMessageToJson(context.LocateVersion(title, version));
+  proto::TitleLocation location;
+  *location.mutable_title() = version;
+  return ConvertMessageToJson(location);
 }
 
 Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*/) {
@@ -62,13 +66,14 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
                  const bool is_damaged_only = call.GetParameter("damaged") == "true";
                  MakeReadRoute(ListTitles, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
                });
-  api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed", "cached"}}, Role::kAny, [this](const ApiCall& call) {
-    if (call.GetParameter("cached") == "true") {
-      if (auto location = HandleLocate(context_, call)) return call.Reply(std::move(*location));
-    }
-    const bool is_confirmed = call.GetParameter("confirmed") == "true";
-    MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
-  });
+  api.AddRoute(
+      "GET", {"/v1/titles/{name}", {}, {"confirmed", "cached", "replicas"}}, Role::kAny, [this](const ApiCall& call) {
+        if (call.GetParameter("cached") == "true") {
+          if (auto location = HandleLocate(context_, call)) return call.Reply(std::move(*location));
+        }
+        const bool is_confirmed = call.GetParameter("confirmed") == "true";
+        MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
+      });
   api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kNodeReports));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
   api.AddRoute("POST", {"/v1/catalog/rebalance", {}, {kCommandParameter}}, Role::kAdmin,

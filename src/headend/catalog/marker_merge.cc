@@ -69,7 +69,6 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
     }
     title.set_preparation_command(std::max(title.preparation_command(), marker.preparation_command()));
     title.set_first_version(std::max(title.first_version(), marker.first_version()));
-    if (marker.has_home_group()) title.set_home_group(marker.home_group());
 
     proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});
     if (marker.state() == proto::REPLICA_STATE_DELETED) {

@@ -160,10 +160,6 @@ bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, u
     return std::ranges::count(title.replicas(), info.version(), &proto::ReplicaRecord::version) == 0;
   });
 
-  if (!title.has_home_group() && title.last_version() != 0) {
-    title.set_home_group(GetTitleHomeGroup(previous.current_version() != 0 ? previous : title));
-  }
-
   const uint64_t revision = std::max(title.revision(), epoch << kRevisionEpochShift) + 1;
   FlagChangedMarkers(previous, title, revision);
   title.set_revision(revision);

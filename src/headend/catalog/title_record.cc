@@ -98,12 +98,6 @@ bool DependsOnTombstone(const proto::TitleRecord& title) {
          });
 }
 
-GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title) {
-  if (title.has_home_group()) return title.home_group();
-  const auto replicas = ListServingReplicas(title, /*part=*/0);
-  return replicas.empty() ? 0 : replicas.front()->info().group();
-}
-
 proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title) {
   proto::ReplicaMarker marker;
   marker.set_revision(title.revision());
@@ -112,7 +106,6 @@ proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title) {
   marker.set_prepared_copy_count(title.prepared_copy_count());
   marker.set_preparation_command(title.preparation_command());
   marker.set_first_version(title.first_version());
-  if (title.has_home_group()) marker.set_home_group(title.home_group());
   return marker;
 }
 

@@ -71,10 +71,6 @@ inline uint32_t GetMarkedMirrorLevel(const proto::ReplicaRecord& replica) {
   return std::max(replica.target_mirror_level(), replica.retained_mirror_level());
 }
 
-// Returns the home group of the title's idempotent stream ids. It is the same after any move, replacement or restore,
-// and may have been removed.
-GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title);
-
 // Returns the fields that all markers of `title` share, except for `title`.
 proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title);
 proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.support.programs import REPOSITORY
 
 
@@ -13,3 +15,14 @@ def test_benchmark_holds_every_stream(tmp_path: Path) -> None:
     command = [sys.executable, "-m", "tools.benchmark.admission", str(tmp_path), *flags]
     report = json.loads(subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, check=True).stdout)
     assert report["held_streams"] == 40
+
+
+@pytest.mark.isolated
+@pytest.mark.long
+def test_accounts_benchmark_lists_every_position_in_each_phase(tmp_path: Path) -> None:
+    flags = ["--groups=5", "--headends=2", "--gateways=1", "--titles=20", "--accounts-per-group=200"]
+    command = [sys.executable, "-m", "tools.benchmark.accounts", str(tmp_path), *flags, "--rate=10", "--phase-s=7"]
+    lines = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    reports = [json.loads(line) for line in lines]
+    assert [report["phase"] for report in reports] == ["healthy", "group_down", "headend_killed"]
+    assert all(report["list_count"] >= 10 and not report["errors"] for report in reports), reports

@@ -95,7 +95,7 @@ class Benchmark:
         ).stdout.split()
         assert len(self.accounts) >= used_count, f"the phases need {used_count} accounts, not {account_count}"
         random.Random(1).shuffle(self.accounts)
-        nodes = cluster.get_status()["nodes"]
+        nodes = cluster.request("GET", "/v1/status").json["nodes"]
         cluster.kill_processes(*(node["name"] for node in nodes if node["group"] < REAL_GROUP_COUNT))
         self.stand_ins.kill_processes()
         for node in nodes:
@@ -119,7 +119,7 @@ class Benchmark:
         byte_count, packet_count = Path("/proc/net/dev").read_text().split("lo:")[1].split()[:2]
         return meters | {"kbytes": int(byte_count) / 1000, "packets": int(packet_count), "time_s": time.monotonic()}
 
-    def run_clients(self, duration_s: float, inject_fault: Callable[[], object] = lambda: None) -> list[list[str]]:
+    def run_clients(self, duration_s: float, run_meanwhile: Callable[[], object] = lambda: None) -> list[list[str]]:
         """Returns the fields of the clients' lines."""
         arguments, urls, gateway_urls = self.arguments, self.cluster.headend_urls, self.cluster.gateway_urls
         rate = arguments.rate / len(urls)
@@ -140,7 +140,7 @@ class Benchmark:
 
         with ThreadPoolExecutor(len(urls)) as executor:
             outputs = executor.map(run_client, range(len(urls)))
-            inject_fault()
+            run_meanwhile()
             return [
                 line.split(" ", 4) for line in "".join(outputs).splitlines() if line.startswith(("list ", "start "))
             ]
@@ -151,10 +151,20 @@ class Benchmark:
         idle_start = self.read_meters()
         time.sleep(self.arguments.phase_s / 4)
         start = self.read_meters()
-        rows = self.run_clients(self.arguments.phase_s, inject_fault or (lambda: None))
-        end = self.read_meters()
+        end: dict[str, float] = {}
+
+        def measure_phase() -> None:
+            """It ends with the load, since the retries of starts in a lost group last longer."""
+            if inject_fault:
+                inject_fault()
+            time.sleep(max(start["time_s"] + self.arguments.phase_s - time.monotonic(), 0))
+            end.update(self.read_meters())
+
+        rows = self.run_clients(self.arguments.phase_s, measure_phase)
         report: dict[str, object] = {"phase": name, "groups": self.arguments.groups}
-        operation_count, duration_s = len(rows) / 2, end["time_s"] - start["time_s"]
+        duration_s = end["time_s"] - start["time_s"]
+        operation_count = max(sum(not row[4] and float(row[2]) + float(row[3]) < duration_s for row in rows) / 2, 1)
+        report["operations_per_s"] = round(operation_count / duration_s)
         for meter in sorted(start.keys() - {"time_s"}):
             idle_rate = (start[meter] - idle_start[meter]) / (start["time_s"] - idle_start["time_s"])
             report[f"idle_{meter}_per_s"] = round(idle_rate, 2)

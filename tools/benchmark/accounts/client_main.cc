@@ -73,8 +73,8 @@ class AccountClient {
     const auto response = co_await CallApi(request);
     if (!response) co_return ForwardError(response);
     if (response->at("streams").size() >= options_.position_count) co_return {};
-    co_return MakeError(ErrorCode::kDataLoss, "the list has {} positions, not {}", response->at("streams").size(),
-                        options_.position_count);
+    co_return MakeError(ErrorCode::kDataLoss, "the list of {} has {} positions, not {}", account,
+                        response->at("streams").size(), options_.position_count);
   }
 
   Task<> StartStream(const std::string& account, std::string title, bool has_media) {
@@ -100,7 +100,7 @@ class AccountClient {
   Task<> AdmitAsGateway(std::string page_path) {
     const auto link = VerifyLinkToken(keys_, page_path.substr(page_path.find('#') + 1), loop_.GetWallTime());
     if (!link) co_return ForwardError(link);
-    const auto lookup = CallAsync<proto::TitleLocation>(&CatalogApi::LocateCachedTitle, catalog_, link->title());
+    const auto lookup = CallAsync<proto::TitleLocation>(&CatalogApi::LookUpCachedTitle, catalog_, link->title());
     const Result<> checked = co_await CallAsync(&StreamApi::CheckLink, streams_, *link);
     const auto location = co_await lookup;
     if (!checked) co_return checked;
