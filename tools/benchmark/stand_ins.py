@@ -12,6 +12,7 @@ from tools.scenario.sampler import read_process_usage
 
 GROUP_SIZE = 8
 NODES_PER_PROCESS = 40
+MAX_ATTEMPT_COUNT = 5
 
 
 class StandIns:
@@ -71,7 +72,9 @@ def publish_titles(cluster: LocalCluster, title_count: int, bits_per_second: int
     }
 
     def post_request(path: str, body: object) -> Any:
-        response = cluster.request("POST", path, body, token=token)
+        for _ in range(MAX_ATTEMPT_COUNT):  # Many stand-ins share a thread, and can miss a timeout.
+            if (response := cluster.request("POST", path, body, token=token)).status != 503:
+                break
         assert response.status == 200, response.body
         return response.json
 

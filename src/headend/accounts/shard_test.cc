@@ -281,6 +281,19 @@ TEST_F(ShardTest, ARevertOfOneGroupToSnapshotsUndoesNoStopAndNoRevocation) {
   EXPECT_EQ(ResumeStream(admission).value().start_time, 20s);
 }
 
+TEST_F(ShardTest, ATitleInManyGroupsStartsInTheOnlyOneThatHasCapacity) {
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+  for (auto& replica : *catalog.title.mutable_replicas()) replica.set_state(proto::REPLICA_STATE_SERVING);
+  for (auto& headend : headends) {
+    for (auto& [index, group] : headend->groups) {
+      group.admission.set_is_admitting(true);
+      group.admission.set_utilization(0.1 * index);
+      for (SlotView& slot : group.slots) slot.properties.set_link_mbit(index == 5 ? 20 : 0.001);
+    }
+  }
+  EXPECT_EQ(ReadTicket(AdmitStream().value()).group(), 5);
+}
+
 TEST_F(ShardTest, TheLimitOfALinkCountsItsActiveStreamsInAllGroups) {
   const proto::LinkClaims link = SignLink();
   const ApiRequest request{"POST",

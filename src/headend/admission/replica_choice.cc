@@ -67,15 +67,16 @@ bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticke
 }
 
 std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::StreamRecord& record,
-                                                const std::function<double(GroupIndex)>& get_load) {
+                                                const GroupLoads& loads) {
   const proto::Ticket& ticket = record.ticket();
   const proto::TitleInfo& version = *FindCurrentVersion(title);
-  if (HasTracks(version)) return ListTrackCandidates(title, record, get_load);
+  if (HasTracks(version)) return ListTrackCandidates(title, record, loads);
   std::vector<uint32_t> indexes = IsAdaptive(ticket) ? RankRenditions(version) : std::vector{ticket.rendition()};
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
   std::map<GroupIndex, std::vector<const proto::ReplicaInfo*>> replicas_by_group;
   for (const uint32_t index : indexes) {
     for (const proto::ReplicaRecord* replica : ListServingReplicas(title, index)) {
+      if (!loads.contains(replica->info().group())) continue;
       auto& replicas = replicas_by_group[replica->info().group()];
       if (replicas.empty() || replicas.back()->rendition() != index) replicas.push_back(&replica->info());
     }
@@ -84,7 +85,7 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
   // The key is the rank of the highest rendition, the number of missing ones, and the load.
   std::multimap<std::tuple<ptrdiff_t, size_t, double>, proto::Ticket> ordered_candidates;
   for (const auto& [group, replicas] : replicas_by_group) {
-    const double load = get_load(group);
+    const double load = loads.at(group);
     for (std::span remaining(replicas); !remaining.empty(); remaining = remaining.subspan(1)) {
       const ptrdiff_t rank = std::ranges::find(indexes, remaining.front()->rendition()) - indexes.begin();
       const auto candidate =

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "base/time.h"
+#include "headend/admission/track_choice.h"
 #include "headend/catalog/title_record.h"
 #include "protocol/position.pb.h"
 #include "protocol/rendition_info.h"
@@ -21,11 +21,11 @@ Duration LimitToCurrentVersion(const proto::TitleRecord& title, const proto::Str
 // Returns true if the title of `ticket` was deleted, and another film was then saved under its name.
 bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket);
 
-// Returns a copy of the ticket of `record` for each group that serves its rendition, from the lowest `get_load` up. For
-// an adaptive ticket, the same follows for each lower rendition. Each copy then covers the renditions below its own
-// that its group serves, and groups that serve more of them come first. The ticket must name a rendition of the current
-// version of `title`.
+// Returns a copy of the ticket of `record` for each group of `loads` that serves its rendition, from the lowest load
+// up. For an adaptive ticket, the same follows for each lower rendition. Each copy then covers the renditions below its
+// own that its group serves, and groups that serve more of them come first. The ticket must name a rendition of the
+// current version of `title`.
 std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::StreamRecord& record,
-                                                const std::function<double(GroupIndex)>& get_load);
+                                                const GroupLoads& loads);
 
 }  // namespace stripecast

@@ -189,18 +189,18 @@ Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket&
 }
 
 std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, const proto::StreamRecord& record,
-                                               const std::function<double(GroupIndex)>& get_load) {
+                                               const GroupLoads& loads) {
   const proto::Ticket& ticket = record.ticket();
   const proto::TitleInfo& version = *FindCurrentVersion(title);
   const bool is_continued = HasTracks(ticket);
   const TrackList offered_tracks = is_continued ? ListTicketTracks(version, ticket) : ListCurrentParts(version);
   std::map<std::pair<GroupIndex, uint64_t>, TrackReplicas> copies;
   for (const uint32_t track : offered_tracks) {
-    for (const proto::ReplicaRecord* replica : ListServingReplicas(title, track))
-      copies[{replica->info().group(), replica->info().seed()}][track] = &replica->info();
+    for (const proto::ReplicaRecord* replica : ListServingReplicas(title, track)) {
+      if (loads.contains(replica->info().group()))
+        copies[{replica->info().group(), replica->info().seed()}][track] = &replica->info();
+    }
   }
-  std::map<GroupIndex, double> loads;
-  for (const auto& [key, replicas] : copies) loads[key.first] = get_load(key.first);
 
   std::vector<proto::Ticket> candidates;
   for (const MainTrack main : ListMainTracks(version, ticket)) {
@@ -212,7 +212,8 @@ std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, 
       TrackList tracks = selected_tracks;
       const size_t missing_count = std::erase_if(tracks, [&](uint32_t track) { return !replicas.contains(track); });
       if (IsAdaptive(ticket) ? !replicas.contains(main.track) : missing_count > 0) continue;
-      proto::Ticket& candidate = ordered_candidates.emplace(std::pair(missing_count, loads[key.first]), ticket)->second;
+      proto::Ticket& candidate =
+          ordered_candidates.emplace(std::pair(missing_count, loads.at(key.first)), ticket)->second;
       candidate.set_rendition(main.rendition);
       const auto is_listed = [&](uint32_t track) { return std::ranges::count(revision->tracks(), track) > 0; };
       if (revision == nullptr || !std::ranges::all_of(tracks, is_listed)) revision = &GetCurrentRevision(version);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -12,6 +12,8 @@
 // TitleInfo.tracks. The *main* track is the one whose units set a stream's pace: its highest video, or its audio if it
 // has no video. See Ticket.track_mask.
 namespace stripecast {
+
+using GroupLoads = std::map<GroupIndex, double>;
 
 // Returns nullopt if `version` has none of the tracks of `ticket`.
 std::optional<uint32_t> FindMainTrack(const proto::TitleInfo& version, const proto::Ticket& ticket);
@@ -26,7 +28,7 @@ Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket&
 // ListCandidateTickets for a current version with tracks. A ticket that has a track mask belongs to a viewer that
 // continues, and keeps its revision and its main track.
 std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, const proto::StreamRecord& record,
-                                               const std::function<double(GroupIndex)>& get_load);
+                                               const GroupLoads& loads);
 
 // For a new viewer that inherits the reservation of `record`: keeps the main track and the copy, and chooses the other
 // tracks again.

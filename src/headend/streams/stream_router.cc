@@ -19,6 +19,7 @@ constexpr Duration kReplicaTimeout = 1s;
 // Loads of other owners' groups are up to a second old. Jitter keeps that second's admissions from all choosing one of
 // several groups with about equal loads.
 constexpr double kLoadJitter = 0.05;
+constexpr size_t kPreferredGroupCount = 3;
 // A change of owner, and the first reports after a start, take less time.
 constexpr Duration kMinOutageDuration = 3s;
 // After a loss of etcd, each group that is up has registered again by then.
@@ -152,7 +153,8 @@ double StreamRouter::GetLoadScore(GroupIndex group) const {
   return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
 }
 
-Task<std::vector<proto::Ticket>> StreamRouter::ListCandidates(proto::StreamRecord record, bool may_downgrade) {
+Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord record, bool may_downgrade,
+                                                            bool may_be_partial) {
   proto::Ticket& ticket = *record.mutable_ticket();
   const TitleId title_id{ticket.title_id()};
   // The head-end that took the request may have a later catalog.
@@ -171,32 +173,49 @@ Task<std::vector<proto::Ticket>> StreamRouter::ListCandidates(proto::StreamRecor
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
   ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);
-  auto candidates = ListCandidateTickets(title, record, std::bind_front(&StreamRouter::GetLoadScore, this));
-  if (!may_downgrade) KeepRendition(ticket.rendition(), candidates);
-  if (candidates.empty()) co_return MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title.name());
+  GroupLoads loads;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const GroupIndex group = replica.info().group();
+    if (IsServing(replica) && !loads.contains(group)) loads[group] = GetLoadScore(group);
+  }
+  Candidates candidates{.is_partial = may_be_partial && loads.size() > kPreferredGroupCount};
+  if (candidates.is_partial) {
+    std::vector<std::pair<GroupIndex, double>> lowest_loads(kPreferredGroupCount);
+    const auto get_load = [](const auto& entry) { return entry.second; };
+    std::ranges::partial_sort_copy(loads, lowest_loads, {}, get_load, get_load);
+    candidates.tickets = ListCandidateTickets(title, record, GroupLoads(lowest_loads.begin(), lowest_loads.end()));
+    KeepRendition(ticket.rendition(), candidates.tickets);
+    if (!candidates.tickets.empty()) co_return candidates;
+    candidates.is_partial = false;
+  }
+  candidates.tickets = ListCandidateTickets(title, record, loads);
+  if (!may_downgrade) KeepRendition(ticket.rendition(), candidates.tickets);
+  if (candidates.tickets.empty())
+    co_return MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title.name());
   co_return candidates;
 }
 
 Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,
                                                       EpochGuard guard) {
-  auto candidates = co_await ListCandidates(record, may_downgrade);
-  if (!candidates) co_return ForwardError(candidates);
-  const uint32_t highest_rendition = candidates->front().rendition();
+  auto listed = co_await ListCandidates(record, may_downgrade, /*may_be_partial=*/true);
+  if (!listed) co_return ForwardError(listed);
+  std::vector<proto::Ticket> candidates = std::move(listed->tickets);
+  const uint32_t highest_rendition = candidates.front().rendition();
   Operation operation;
   proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = record).mutable_ticket();
   std::optional<Error> refusal;
   while (true) {
     // 1. Try the next candidate, with an epoch above those of the earlier ones.
     const uint64_t epoch = GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime());
-    ticket = std::move(candidates->front());
-    candidates->erase(candidates->begin());
+    ticket = std::move(candidates.front());
+    candidates.erase(candidates.begin());
     ticket.set_resume_epoch(epoch);
     Result<> guarded;
     if (guard) guarded = co_await guard(ticket);
     if (!guarded) co_return ForwardError(guarded);
     operation.mutable_reserve()->set_is_last_replica(
-        ticket.rendition() == highest_rendition &&
-        (candidates->empty() || candidates->front().rendition() != highest_rendition));
+        !listed->is_partial && ticket.rendition() == highest_rendition &&
+        (candidates.empty() || candidates.front().rendition() != highest_rendition));
     auto reserved = co_await SendOperation(ticket.group(), operation);
     if (reserved || reserved.error().code == ErrorCode::kPermissionDenied) co_return reserved;
 
@@ -210,15 +229,20 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
       error.code = ErrorCode::kUnavailable;
     }
 
-    // 3. Drop the candidates that the error rules out.
+    // 3. Consider all groups from now on, and drop the candidates that the error rules out.
+    if (listed->is_partial) {
+      listed = co_await ListCandidates(record, may_downgrade, /*may_be_partial=*/false);
+      if (!listed) co_return ForwardError(listed);
+      candidates = std::move(listed->tickets);
+    }
     if (error.code == ErrorCode::kResourceExhausted) {
       refusal = error;
     } else {
-      std::erase_if(*candidates, [&](const proto::Ticket& candidate) { return candidate.group() == ticket.group(); });
+      std::erase_if(candidates, [&](const proto::Ticket& candidate) { return candidate.group() == ticket.group(); });
     }
     // A playback keeps its renditions for the whole film, so only a lasting cause may cost it one.
-    if (!IsLastingError(ticket.group(), error)) KeepRendition(ticket.rendition(), *candidates);
-    if (candidates->empty()) co_return std::unexpected(refusal.value_or(error));
+    if (!IsLastingError(ticket.group(), error)) KeepRendition(ticket.rendition(), candidates);
+    if (candidates.empty()) co_return std::unexpected(refusal.value_or(error));
   }
 }
 

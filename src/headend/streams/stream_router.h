@@ -39,8 +39,13 @@ class StreamRouter {
   Task<> ConfirmGroup(GroupIndex group);
 
  private:
-  // Returns the tickets to try for `record`, in order; at least one.
-  Task<std::vector<proto::Ticket>> ListCandidates(proto::StreamRecord record, bool may_downgrade);
+  struct Candidates {
+    std::vector<proto::Ticket> tickets;  // In the order in which to try them; at least one.
+    bool is_partial = false;             // Only the least loaded groups were considered.
+  };
+
+  // A ticket for each group and rendition of a widely copied title takes milliseconds, which `may_be_partial` avoids.
+  Task<Candidates> ListCandidates(proto::StreamRecord record, bool may_downgrade, bool may_be_partial);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
   void CountOutageDurations();
   // Returns true if `error` of `group` will probably last, so that a viewer is better off without its renditions.

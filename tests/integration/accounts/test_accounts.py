@@ -43,6 +43,13 @@ def test_streams_positions_and_limit_span_groups(start_cluster: StartCluster, ma
     assert cluster.request("GET", "/v1/accounts/other/streams").json["error"]["code"] == "unavailable"
 
 
+def test_title_lookup_of_a_gateway_omits_the_replicas(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    cluster.run("ingest", make_film(), "--title", "film")
+    location = cluster.request("GET", "/v1/titles/film").json
+    assert location["replicas"]
+    assert cluster.request("GET", "/v1/titles/film?replicas=false&cached=true").json == location | {"replicas": []}
+
+
 def test_revocations_survive_a_restart_without_etcd(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=4, spares=0)
     cluster.run("ingest", make_film(), "--title", "film")

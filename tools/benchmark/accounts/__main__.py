@@ -67,7 +67,7 @@ class Benchmark:
         film = cluster.directory / "film.mp4"
         subprocess.run([REPOSITORY / "scripts/generate-film", film, "600", "0.04", "0", "32x18"], check=True)
         cluster.run("ingest", film)
-        cluster.run("titles", "prepare", "film", "--viewers", 10**7, check=False)
+        cluster.run("titles", "prepare", "film", "--viewers", 10**7, check=False)  # Copies it to every real group.
         self.stand_ins.add_groups(arguments.groups - REAL_GROUP_COUNT - 1)
         self.stand_ins.add_groups(1)
         publish_titles(cluster, arguments.titles, BITS_PER_SECOND, REAL_GROUP_COUNT)
