@@ -109,6 +109,10 @@ The host's load varies too much for alternate runs to show 2%. So these four bui
 | jemalloc in the gateway | 3.03 | 2.3% | 1.007, 0.284 |
 | An early report waits for the next lease request | 3.07 | 1.4% | 1.001, 0.274 |
 
+Three alternate rounds on an otherwise quiet host, at `90893ff6`, gave nginx 3.80, 3.65 and 3.67, and Stripecast 1.98, 2.23 and 2.73, with 280, 205 and 10 s of stolen CPU time. That commit has one report for each unit, but
+interleaved titles in scenarios, and none of the three changes above. **Stripecast has not reached nginx's figure in any run.** It has more wakeups, which stolen time makes expensive. The next candidates are the two thread changes of each report
+in the gateway, its fan-out to all nodes, and the two TLS handshakes of each player with each node.
+
 ### Crowds
 
 `direct_premiere.json` has 700 loaders arrive for one title within 30 s, with a dead node, and half of them skip ahead together. It passed twice without a stall, with 514 and 476 viewers; the second run shared its three cores. It also passed without the header of the start delay (494 viewers),

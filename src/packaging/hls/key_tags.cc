@@ -9,6 +9,7 @@
 namespace stripecast {
 namespace {
 
+constexpr std::string_view kClearKeyFormat = "org.w3.clearkey";
 constexpr std::string_view kFairPlayScheme = "skd://";
 
 // PlayReady's header is UTF-16, and has the key id as a little-endian GUID in Base64.
@@ -74,6 +75,11 @@ std::string FormatKeyTags(const RenditionMedia& media, TrackIndex track) {
   if (may_have_fairplay) SetKeyTag(kFairPlayKeyFormat, fairplay_uri, tags);
   for (const proto::KeySystem& system : media.GetTrack(track).key_systems()) {
     if (!system.hls_uri().empty()) SetKeyTag(system.hls_key_format(), system.hls_uri(), tags);
+  }
+  // hls.js ignores the common system's tag. Beside a format that it knows, it tries ClearKey only under this one.
+  if (tags.size() > 1 && std::ranges::count(systems, common_system.uuid, &ProtectionSystem::uuid) > 0) {
+    SetKeyTag(kClearKeyFormat,
+              "data:text/plain;base64," + absl::Base64Escape(std::string(AsText(protection.default_key_id))), tags);
   }
   std::string text;
   for (const auto& [key_format, uri] : tags) {
