@@ -72,3 +72,16 @@ In the seek of 4.4 s, the alternate was still suspected from the previous fault,
 | dash.js never left a low rendition with long GOPs | The round trips between the units of a segment counted as transfer time |
 | A skip inside a buffer of 30 s froze for 12 s (found by reading, then reproduced) | The open request kept its distant deadline |
 | Position reports took a third of the servers' CPU time | One a second, although a position is stored as its unit. Now one in each unit |
+| In `faults/slow_link.json` with `http_tuned` players, 3 of 250 stalled | A node throttled to 5 Mbit/s won the race against the alternate with one chunk, which also doubled the timeout. A winner now has 400 ms to show its rate, and a slow sender is replaced if it needs over 0.7 s more, instead of 1.4 s |
+
+## Scenarios
+
+Files of `scenarios/faults`, with all viewers changed to `http_tuned`, two gateways, and titles as tracks with one audio track. Four ran at once on four cores of a busy host, one run each.
+
+| File | Result |
+|---|---|
+| `slow_disk`, `rolling_faults_at_capacity` | Passed, before the change of the slow sender's rule |
+| `slow_link` | 3 stalls before that change, and none after it |
+| `congested_viewers_and_partition` | Failed: one viewer was 0.09 s late, after its holder and the alternate were both silent. Waiting until 1.4 s before the deadline leaves room for one silence, and barely for two |
+| `dead_and_throttled_node` | Failed before and after: 1 and 6 viewers stalled too long after the double fault to be excused. The cause is not analyzed |
+| `variable_bitrate_with_slow_downlinks` | Failed with 19 stalls, some without any fault: the added audio made the peaks exceed the downlink of 0.25 Mbit/s, so it is no fair test |

@@ -88,11 +88,12 @@ class Transfer {
 
   private scheduleAttempt(): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(() => this.startAttempt(), this.policy.getNextAttemptMs() - performance.now());
+    const startMs = this.policy.getNextAttemptMs();
+    // A timer can fire a little early.
+    this.timer = setTimeout(() => this.startAttempt(Math.max(startMs, performance.now())), startMs - performance.now());
   }
 
-  private startAttempt(): void {
-    const nowMs = performance.now();
+  private startAttempt(nowMs = performance.now()): void {
     if (nowMs > Math.max(this.lastByteMs, this.request.deadlineMs ?? 0) + MAX_SILENCE_MS)
       return this.fail(this.lastError ?? new DOMException("no server has answered within 30 s", "TimeoutError"));
     if (this.request.isSingleRound && this.attemptCount++ >= this.request.listSources().length) {

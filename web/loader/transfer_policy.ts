@@ -10,6 +10,8 @@ const MIN_PROGRESS_BYTES = 32768;
 const MIN_RETRY_DELAY_MS = 100;
 /** A sender with less than this share of the downlink's rate is replaced if it would be late. */
 const SLOW_SENDER_SHARE = 1 / 3;
+/** A sender that has beaten a later request by one byte has this long to show its rate. */
+const RACE_WINNER_TRIAL_MS = 400;
 
 export interface Source {
   /** The base URL. */
@@ -47,7 +49,7 @@ export class TransferPolicy<S extends Source> {
   /** The open and the failed attempts since the last byte, unless their failure says nothing about their server. */
   private suspects: Attempt<S>[] = [];
   private askedServers = new Set<string>();
-  private sender: { attempt: Attempt<S>; firstByteMs: number; byteCount: number } | null = null;
+  private sender: { attempt: Attempt<S>; firstByteMs: number; byteCount: number; hasWonRace: boolean } | null = null;
   private receivedLength = 0;
   private activityMs = 0;
   private hasLatestFailed = false;
@@ -67,11 +69,13 @@ export class TransferPolicy<S extends Source> {
     if (this.open.length === 0)
       return this.activityMs + MIN_RETRY_DELAY_MS * 2 ** Math.min(this.roundCount, MAX_DOUBLING_COUNT);
     const timeoutMs = Math.max(SILENCE_TIMEOUT_MS, MIN_PROGRESS_BYTES / this.goal.downlinkBytesPerMs);
-    return Math.max(this.activityMs + timeoutMs * 2 ** this.doublingCount, this.getLatestFailoverMs());
+    const silenceMs = Math.max(this.activityMs + timeoutMs * 2 ** this.doublingCount, this.getLatestFailoverMs());
+    return this.sender?.hasWonRace ? Math.min(silenceMs, this.getReplacementMs()) : silenceMs;
   }
 
   /** `cancelled` keeps the attempts at one server to two: the oldest, which may be next in its queue, and the new one. */
   startAttempt(nowMs: number): { attempt: Attempt<S>; cancelled: Attempt<S>[] } {
+    const replaced = this.sender?.hasWonRace ? this.replaceSlowSender(nowMs) : [];
     let source = this.findUnaskedSource();
     if (source === undefined) {
       this.askedServers.clear();
@@ -86,7 +90,7 @@ export class TransferPolicy<S extends Source> {
     this.askedServers.add(source.server);
     this.activityMs = nowMs;
     this.hasLatestFailed = false;
-    return { attempt, cancelled };
+    return { attempt, cancelled: [...replaced, ...cancelled] };
   }
 
   recordFailure(attempt: Attempt<S>, failure: Failure, nowMs: number): void {
@@ -107,9 +111,10 @@ export class TransferPolicy<S extends Source> {
       cancelled: this.open.filter((other) => other !== attempt),
       suspected: earlier.filter((source) => source.server !== attempt.source.server),
     };
-    if (attempt !== this.open[this.open.length - 1]) this.doubleTimeout();
-    if (this.sender?.attempt === attempt) this.sender.byteCount += byteCount;
-    else this.sender = { attempt, firstByteMs: nowMs, byteCount: 0 };
+    const hasWonRace = attempt !== this.open[this.open.length - 1];
+    if (hasWonRace) this.doubleTimeout();
+    if (this.sender?.attempt === attempt && !hasWonRace) this.sender.byteCount += byteCount;
+    else this.sender = { attempt, firstByteMs: nowMs, byteCount: 0, hasWonRace };
     this.open = [attempt];
     this.suspects = [attempt];
     this.askedServers = new Set([attempt.source.server]);
@@ -117,11 +122,7 @@ export class TransferPolicy<S extends Source> {
     this.activityMs = nowMs;
     this.hasLatestFailed = false;
     this.roundCount = 0;
-    if (this.isSenderTooSlow(this.sender.byteCount, nowMs - this.sender.firstByteMs, nowMs)) {
-      this.hasReplacedSlowSender = true;
-      this.recordFailure(attempt, "rejected", nowMs);
-      decision.cancelled.push(attempt);
-    }
+    decision.cancelled.push(...this.replaceSlowSender(nowMs));
     return decision;
   }
 
@@ -142,16 +143,32 @@ export class TransferPolicy<S extends Source> {
     return (deadlineMs ?? -Infinity) - this.getRemainingLength() / downlinkBytesPerMs - FAILOVER_SLACK_MS;
   }
 
-  /** The downlink itself may have slowed, so this holds only once. */
-  private isSenderTooSlow(byteCount: number, elapsedMs: number, nowMs: number): boolean {
-    if (this.hasReplacedSlowSender || elapsedMs < SILENCE_TIMEOUT_MS || nowMs < this.getLatestFailoverMs())
-      return false;
-    const bytesPerMs = byteCount / elapsedMs;
-    return (
-      bytesPerMs < SLOW_SENDER_SHARE * this.goal.downlinkBytesPerMs &&
-      this.getRemainingLength() / bytesPerMs > FAILOVER_SLACK_MS &&
-      this.findUnaskedSource() !== undefined
+  /** Returns from when the sender is too slow, if it sends no more. The downlink itself may be, so that holds once. */
+  private getReplacementMs(): number {
+    const { sender, goal } = this;
+    const isAlone = this.open.length === 1 && this.open[0] === sender?.attempt;
+    if (sender === null || !isAlone || this.hasReplacedSlowSender || this.getRemainingLength() === 0) return Infinity;
+    const toleratedMs = goal.deadlineMs === null ? FAILOVER_SLACK_MS : FAILOVER_SLACK_MS / 2;
+    const minBytesPerMs = Math.min(
+      SLOW_SENDER_SHARE * goal.downlinkBytesPerMs,
+      this.getRemainingLength() / toleratedMs,
     );
+    const minTrialMs = Math.max(
+      sender.hasWonRace ? RACE_WINNER_TRIAL_MS : SILENCE_TIMEOUT_MS,
+      MIN_PROGRESS_BYTES / goal.downlinkBytesPerMs,
+    );
+    const trialMs = Math.max(minTrialMs, sender.byteCount / minBytesPerMs);
+    if (this.findUnaskedSource() === undefined) return Infinity;
+    return Math.max(sender.firstByteMs + trialMs, this.getLatestFailoverMs());
+  }
+
+  /** Returns the cancelled attempt, if any. */
+  private replaceSlowSender(nowMs: number): Attempt<S>[] {
+    if (nowMs < this.getReplacementMs()) return [];
+    const [attempt] = this.open;
+    this.hasReplacedSlowSender = true;
+    this.recordFailure(attempt, "rejected", nowMs);
+    return [attempt];
   }
 }
 

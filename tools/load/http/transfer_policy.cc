@@ -9,6 +9,7 @@ constexpr uint32_t kMaxDoublingCount = 3;
 constexpr double kMinProgressBytes = 32768;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr double kSlowSenderShare = 1.0 / 3;
+constexpr Duration kRaceWinnerTrial = 400ms;
 
 void RemoveAttempt(std::vector<Attempt>& attempts, uint32_t number) {
   std::erase_if(attempts, [number](const Attempt& attempt) { return attempt.number == number; });
@@ -21,12 +22,13 @@ bool TransferPolicy::IsOpen(uint32_t number) const { return std::ranges::count(o
 TimePoint TransferPolicy::GetNextAttemptTime() const {
   if (has_latest_failed_ && FindUnaskedSource()) return activity_time_;
   if (open_.empty()) return activity_time_ + (kMinRetryDelay * (1 << std::min(round_count_, kMaxDoublingCount)));
-  const Duration timeout =
-      std::max(goal_.silence_timeout, FromSeconds(kMinProgressBytes / goal_.downlink_bytes_per_second));
-  return std::max(activity_time_ + (timeout * (1 << doubling_count_)), GetLatestFailoverTime());
+  const Duration timeout = std::max(goal_.silence_timeout, GetMinProgressTime());
+  const TimePoint silence_time = std::max(activity_time_ + (timeout * (1 << doubling_count_)), GetLatestFailoverTime());
+  return has_sender_won_race_ ? std::min(silence_time, GetReplacementTime()) : silence_time;
 }
 
 Attempt TransferPolicy::StartAttempt(TimePoint now) {
+  if (has_sender_won_race_) ReplaceSlowSender(now);
   std::optional<Source> source = FindUnaskedSource();
   if (!source) {
     asked_servers_.clear();
@@ -61,12 +63,14 @@ std::vector<Source> TransferPolicy::RecordBytes(const Attempt& attempt, size_t b
     if (other.number < attempt.number && other.source.server != attempt.source.server)
       suspected.push_back(other.source);
   }
-  if (attempt.number != open_.back().number) DoubleTimeout();
-  if (std::exchange(sender_number_, attempt.number) == attempt.number) {
+  const bool has_won_race = attempt.number != open_.back().number;
+  if (has_won_race) DoubleTimeout();
+  if (std::exchange(sender_number_, attempt.number) == attempt.number && !has_won_race) {
     sender_byte_count_ += byte_count;
   } else {
     sender_start_time_ = now;
     sender_byte_count_ = 0;
+    has_sender_won_race_ = has_won_race;
   }
   open_.assign(1, attempt);
   suspects_.assign(1, attempt);
@@ -75,10 +79,7 @@ std::vector<Source> TransferPolicy::RecordBytes(const Attempt& attempt, size_t b
   activity_time_ = now;
   has_latest_failed_ = false;
   round_count_ = 0;
-  if (IsSenderTooSlow(now)) {
-    has_replaced_slow_sender_ = true;
-    RecordFailure(attempt, Failure::kRejected, now);
-  }
+  ReplaceSlowSender(now);
   return suspected;
 }
 
@@ -98,12 +99,28 @@ TimePoint TransferPolicy::GetLatestFailoverTime() const {
   return *goal_.deadline - FromSeconds(GetRemainingLength() / goal_.downlink_bytes_per_second) - kFailoverSlack;
 }
 
-bool TransferPolicy::IsSenderTooSlow(TimePoint now) const {
-  const Duration elapsed = now - sender_start_time_;
-  if (has_replaced_slow_sender_ || elapsed < goal_.silence_timeout || now < GetLatestFailoverTime()) return false;
-  const double bytes_per_second = static_cast<double>(sender_byte_count_) / ToSeconds(elapsed);
-  return bytes_per_second < kSlowSenderShare * goal_.downlink_bytes_per_second &&
-         GetRemainingLength() / bytes_per_second > ToSeconds(kFailoverSlack) && FindUnaskedSource();
+Duration TransferPolicy::GetMinProgressTime() const {
+  return FromSeconds(kMinProgressBytes / goal_.downlink_bytes_per_second);
+}
+
+TimePoint TransferPolicy::GetReplacementTime() const {
+  const bool is_alone = open_.size() == 1 && open_.front().number == sender_number_;
+  if (!is_alone || has_replaced_slow_sender_ || GetRemainingLength() == 0) return TimePoint::max();
+  const double min_rate = std::min(kSlowSenderShare * goal_.downlink_bytes_per_second,
+                                   GetRemainingLength() / ToSeconds(kFailoverSlack / (goal_.deadline ? 2 : 1)));
+  const Duration trial =
+      std::max({has_sender_won_race_ ? kRaceWinnerTrial : goal_.silence_timeout, GetMinProgressTime(),
+                FromSeconds(static_cast<double>(sender_byte_count_) / min_rate)});
+  // Most reads end here, without listing the sources.
+  const TimePoint time = std::max(sender_start_time_ + trial, GetLatestFailoverTime());
+  if (!has_sender_won_race_ && time > activity_time_) return time;
+  return FindUnaskedSource() ? time : TimePoint::max();
+}
+
+void TransferPolicy::ReplaceSlowSender(TimePoint now) {
+  if (now < GetReplacementTime()) return;
+  has_replaced_slow_sender_ = true;
+  RecordFailure(Attempt(open_.front()), Failure::kRejected, now);
 }
 
 void TransferPolicy::DoubleTimeout() { doubling_count_ = std::min(doubling_count_ + 1, kMaxDoublingCount); }

@@ -51,7 +51,9 @@ class TransferPolicy {
   [[nodiscard]] std::optional<Source> FindUnaskedSource() const;
   [[nodiscard]] double GetRemainingLength() const;
   [[nodiscard]] TimePoint GetLatestFailoverTime() const;
-  [[nodiscard]] bool IsSenderTooSlow(TimePoint now) const;
+  [[nodiscard]] Duration GetMinProgressTime() const;
+  [[nodiscard]] TimePoint GetReplacementTime() const;
+  void ReplaceSlowSender(TimePoint now);
   void DoubleTimeout();
 
   TransferGoal goal_;
@@ -63,6 +65,7 @@ class TransferPolicy {
   std::optional<uint32_t> sender_number_;
   TimePoint sender_start_time_;
   uint64_t sender_byte_count_ = 0;
+  bool has_sender_won_race_ = false;
   uint64_t received_length_ = 0;
   TimePoint activity_time_;
   bool has_latest_failed_ = false;

@@ -35,7 +35,17 @@ test("after the viewer's own outage, the first attempt continues, nobody is susp
   const { policy, first, startNext } = createPolicy();
   const hedges = [startNext(), startNext()];
   assert.deepEqual(policy.recordBytes(first, 1, 2000), { cancelled: hedges, suspected: [] });
-  assert.equal(policy.getNextAttemptMs(), 3500);
+  policy.recordBytes(first, 6e5, 2600);
+  assert.equal(policy.getNextAttemptMs(), 2600 + 1500);
+});
+
+test("a throttled sender that wins a race with one chunk is replaced after 400 ms", () => {
+  const { policy, first, startNext } = createPolicy({ deadlineMs: 4000 });
+  const hedge = startNext();
+  assert.deepEqual(policy.recordBytes(first, 16384, 1700).cancelled, [hedge]);
+  assert.equal(policy.getNextAttemptMs(), 2100);
+  const { attempt, cancelled } = policy.startAttempt(2100);
+  assert.deepEqual([attempt.source, cancelled], [ALTERNATE, [first]]);
 });
 
 test("a slow downlink has time for two TLS records, and its sender is never replaced", () => {
