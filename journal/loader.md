@@ -46,7 +46,7 @@ A gateway playback has a map too, because deadlines come from its times. Only a 
 ## Two implementations
 
 `http_tuned` repeats the rules in C++, because 7,000 players cannot each have a JavaScript engine. `tests/browser/test_loader_requests.py` sends both through the same scripted faults, and compares their requests.
-It differs in two ways, which stand for the library above it: it does not give up after 30 s, and its seeks land on the start of a unit.
+It differs in two ways, which stand for the library above it: it does not give up after 30 s, and its seeks land on the start of a unit. Unlike a browser, it does not ask for compressed playlists and maps.
 
 ## Results
 

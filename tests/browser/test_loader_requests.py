@@ -101,6 +101,7 @@ class FaultyCluster(ExitStack):
         request = Request(name, handler.command, path, parse_qs(target.query), headers.get("Range"), body)
         self.requests.append(request)
         fault = self._choose_fault(request)
+        del headers["Accept-Encoding"]  # The proxy rewrites JSON.
         with closing(HTTPConnection(urlsplit(url).netloc)) as connection:
             connection.request(handler.command, handler.path, body or None, dict(headers))
             response = connection.getresponse()
