@@ -27,3 +27,12 @@ with a slow disk answers at once. The viewer's part stays, because only it sees 
 
 A viewer adds each unit, times its coefficient, to a second sum of one unit's length. The sender states the two coefficients in the first slice, so it may change its plan without telling the viewer in advance. There is no
 flag for it: the library is the only viewer with a prefix. With one parity, the sum is never computed.
+
+A 10+2 group with 100 Mbit/s links, TLS, 50 titles of 2 Mbit/s and two dead nodes, filled by admission, in three alternate pairs of runs on three cores of a busy host. No viewer stalled.
+
+| | Without the Q prefix | With it |
+|---|---|---|
+| Bits played for each bit that the nodes sent | 0.805, 0.802, 0.804 | 0.839, 0.838, 0.842 |
+| `link_efficiency` | 0.551, 0.512, 0.539 | 0.574, 0.580, 0.550 |
+
+The first row is the gain itself, 4.5%. The model has 10% at mirror level 2, and less with more layers; the levels in these runs were not recorded. The second row also varies with the load of the host.
