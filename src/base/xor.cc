@@ -4,9 +4,27 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
+#include <cstring>
 
 namespace stripecast {
+namespace {
+
+// The compiler does not vectorize a loop over bytes whose output is one of its inputs.
+void XorUnaligned(const uint8_t* first, const uint8_t* second, uint8_t* output, size_t length) {
+  using Block = uint8_t __attribute__((vector_size(16)));
+  size_t offset = 0;
+  for (; offset + sizeof(Block) <= length; offset += sizeof(Block)) {
+    Block sum;
+    Block term;
+    std::memcpy(&sum, first + offset, sizeof(Block));
+    std::memcpy(&term, second + offset, sizeof(Block));
+    sum ^= term;
+    std::memcpy(output + offset, &sum, sizeof(Block));
+  }
+  for (; offset < length; ++offset) output[offset] = first[offset] ^ second[offset];
+}
+
+}  // namespace
 
 void XorBytes(ByteSpan first, ByteSpan second, MutableByteSpan output) {
   constexpr size_t kVectorAlignment = 32;  // Required by xor_gen.
@@ -20,7 +38,7 @@ void XorBytes(ByteSpan first, ByteSpan second, MutableByteSpan output) {
   if (is_aligned) {
     xor_gen(vectors.size(), static_cast<int>(common_length), vectors.data());
   } else {
-    std::ranges::transform(first, second, output.begin(), std::bit_xor<uint8_t>());
+    XorUnaligned(first.data(), second.data(), output.data(), common_length);
   }
 
   const ByteSpan longer = first.size() > second.size() ? first : second;

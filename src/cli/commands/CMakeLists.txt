@@ -4,4 +4,5 @@ stripecast_add_library(commands DEPENDS stripecast_ingest_planner stripecast_ing
 set_target_properties(stripecast_commands PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 10)
 
 add_executable(stripecast stripecast_main.cc)
-target_link_libraries(stripecast PRIVATE stripecast_commands)
+# Remuxing allocates for each frame (journal/track-ingest.md). Sanitizers have their own allocator.
+target_link_libraries(stripecast PRIVATE stripecast_commands $<$<CONFIG:Release>:jemalloc>)

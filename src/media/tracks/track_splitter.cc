@@ -1,8 +1,10 @@
 #include "media/tracks/track_splitter.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "media/description_builder.h"
+#include "media/mp4/fragment_writer.h"
 #include "media/rendition_media.h"
 #include "media/tracks/track_interleaver.h"
 
@@ -27,6 +29,18 @@ void ConvertTrack(TimescaleChange change, proto::MediaTrack& track) {
   for (int64_t& time : *track.mutable_segment_times()) time = change.ConvertTicks(time);
 }
 
+// Returns what WriteTrackUnit would, by writing the header into `source` just before the samples, which saves copying
+// them. Returns no bytes unless they are one range of `source`, with room before it, and `source` is not shared.
+Buffer WriteUnitInPlace(int unit, std::span<const TrackFragment> fragments, Buffer& source) {
+  if (fragments.size() != 1 || fragments.front().data.size() != 1 || !source.IsUnique()) return {};
+  const ByteSpan samples = fragments.front().data.front();
+  const std::string header = WriteFragmentHeader(unit + 1, fragments);
+  const uintptr_t offset = std::bit_cast<uintptr_t>(samples.data()) - std::bit_cast<uintptr_t>(source.span().data());
+  if (offset < header.size() || offset >= source.size()) return {};
+  std::ranges::copy(header, source.mutable_span().subspan(offset - header.size()).begin());
+  return source.Slice(offset - header.size(), header.size() + samples.size());
+}
+
 // Writes the units of one pass.
 class UnitWriter {
  public:
@@ -42,20 +56,24 @@ class UnitWriter {
   UnitWriter(const UnitWriter&) = delete;
   UnitWriter& operator=(const UnitWriter&) = delete;
 
-  SplitUnit WriteUnit(const SourceUnit& source, std::span<const TrackFragment> unit_fragments) {
-    const auto index = static_cast<int>(unit_count_);
-    SplitUnit unit{unit_count_++, source.duration, source.starts_on_keyframe};
-    for (const TrackPackager& packager : packagers_) {
-      std::vector<TrackFragment> fragments = JoinFragments(packager.PackageUnit(index, unit_fragments));
-      for (TrackFragment& fragment : fragments) fragment.track_id = kStoredTrackId;
-      unit.tracks.push_back(fragments.empty() ? Buffer::CopyFrom(AsBytes(kEmptyTrackUnit))
-                                              : WriteTrackUnit(index, fragments));
-      unit_lengths_.push_back(unit.tracks.back().size());
-    }
+  // It may overwrite the data of `source`, to which `unit_fragments` refer.
+  SplitUnit WriteUnit(SourceUnit source, std::span<const TrackFragment> unit_fragments) {
     for (const TrackFragment& fragment : unit_fragments) {
       const auto checksum = missing_checksums_.find(fragment.track_id);
       if (checksum != missing_checksums_.end()) checksum->second = ExtendSampleChecksum(checksum->second, fragment);
     }
+    const auto index = static_cast<int>(unit_count_);
+    SplitUnit unit{unit_count_++, source.duration, source.starts_on_keyframe, std::vector<Buffer>(packagers_.size())};
+    for (size_t track = packagers_.size(); track-- > 0;) {
+      std::vector<TrackFragment> fragments = JoinFragments(packagers_[track].PackageUnit(index, unit_fragments));
+      for (TrackFragment& fragment : fragments) fragment.track_id = kStoredTrackId;
+      Buffer& data = unit.tracks[track];
+      // The first track is the largest, and no other needs the source any more.
+      if (track == 0) data = WriteUnitInPlace(index, fragments, source.data);
+      if (data.empty())
+        data = fragments.empty() ? Buffer::CopyFrom(AsBytes(kEmptyTrackUnit)) : WriteTrackUnit(index, fragments);
+    }
+    for (const Buffer& data : unit.tracks) unit_lengths_.push_back(data.size());
     return unit;
   }
 
@@ -102,7 +120,7 @@ class DescribedSplitter : public TrackSplitter {
       : source_(std::move(source)), media_(std::move(media)) {}
 
   Result<std::optional<SplitUnit>> ReadUnit() override {
-    const Result<std::optional<SourceUnit>> unit = source_->ReadUnit();
+    Result<std::optional<SourceUnit>> unit = source_->ReadUnit();
     if (!unit) return ForwardError(unit);
     const auto& offsets = media_->description().unit_offsets();
     const auto index = static_cast<int>(writer_.unit_count());
@@ -114,7 +132,7 @@ class DescribedSplitter : public TrackSplitter {
     const auto fragments = demuxer_->DemuxUnit((*unit)->data.span(), length_);
     if (!fragments) return ForwardError(fragments);
     length_ += (*unit)->data.size();
-    return writer_.WriteUnit(**unit, *fragments);
+    return writer_.WriteUnit(std::move(**unit), *fragments);
   }
 
   const std::vector<std::string>& GetInitSegments() const override { return writer_.init_segments(); }
@@ -148,7 +166,7 @@ class PredictingSplitter : public TrackSplitter {
 
   Result<std::optional<SplitUnit>> ReadUnit() override {
     if (second_pass_) return second_pass_->ReadUnit();
-    const Result<std::optional<SourceUnit>> unit = source_->ReadUnit();
+    Result<std::optional<SourceUnit>> unit = source_->ReadUnit();
     if (!unit) return ForwardError(unit);
     if (!*unit) return CheckPrediction();
     source_->ExtendPrediction(prediction_);
@@ -157,7 +175,7 @@ class PredictingSplitter : public TrackSplitter {
       if (!movie) return ForwardError(movie);
       writer_.emplace(prediction_, std::move(*movie));
     }
-    return writer_->WriteUnit(**unit, source_->GetFragments());
+    return writer_->WriteUnit(std::move(**unit), source_->GetFragments());
   }
 
   const std::vector<std::string>& GetInitSegments() const override {
