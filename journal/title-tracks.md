@@ -1,6 +1,6 @@
 # Titles as tracks: interfaces
 
-Status: "Timescales" and "The media core" are built, and so are the units and the export, but no command stores tracks yet. The other sections are settled from a reading of the code, and not built.
+Status: built, except for encrypted packages with several periods. [Ingest of tracks](track-ingest.md) has the measurements of the upload.
 
 ## Problem
 
@@ -60,7 +60,7 @@ message TrackInfo {
   enum Kind { VIDEO = 0; AUDIO = 1; SUBTITLES = 2; THUMBNAILS = 3; }
   fixed64 track_id = 1;      // The first 8 bytes of manifest_sha256. Equal ids mean equal bytes, also after a restore.
   Kind kind = 2;
-  RenditionInfo storage = 3; // `sha256` covers the units. Admission prices it like a rendition.
+  RenditionInfo storage = 3; // `sha256` covers the units' checksums. Admission prices it like a rendition.
   string language = 4;       // These three serve `tracks list` and a library viewer's choice without a manifest.
   string name = 5;
   bool is_default = 6;
@@ -162,8 +162,7 @@ that bring their own encodes of one language would list it several times, so the
 Each track keeps its own `pssh` boxes, `tenc` and both sample entries of a clear lead, so several keys need nothing more. What only the manifest states, such as
 FairPlay's `skd://` URI or a `cenc:pssh` element, goes into `MediaTrack.key_systems` (system id, HLS key format, URI, `pssh`), which both writers prefer to the
 header. `SAMPLE-AES` and `SAMPLE-AES-CTR` with fragmented MP4 are accepted; `AES-128` and encrypted MPEG-TS stay refused, because they cannot be cut.
-Until then, the HLS reader refuses every `EXT-X-KEY`, and only `OpenFragmentSource` uses `EncryptedContainer`, so that no ingest loses signalling. That container still refuses
-several periods and discontinuities. The samples of Shaka Packager 3.4.2 have none, but other packagers may mark the end of a clear lead with one.
+`EncryptedContainer` refuses several periods, and discontinuities other than the one that ends a clear lead.
 
 ## Commands
 
@@ -173,7 +172,7 @@ several periods and discontinuities. The samples of Shaka Packager 3.4.2 have no
 | `tracks remove TITLE ID` | One numbered command appends a revision. The last video track is refused. If an export loses a track, the client first computes its new `sha256` |
 | `tracks list` | Reads the catalog only |
 | `titles convert` | Reads the units, passes them to `TrackSplitter` with the stored description, and publishes a replacement with the same `first_version`, unit times and `source_sha256`, so positions hold. `sha256` changes, which the command prints |
-| `export --all-tracks` | The interleaver with one video and all current audio |
+| `export --all-tracks` | The interleaver with all current tracks; subtitles become timed text |
 | `export --backup` | `stripecast backup 2` for tracks: the `TitleInfo`, then each current track's manifest and units. Interleaved titles keep format 1 |
 
 `IngestGrant` lists replicas in advance, but the number of tracks is known only after reading. So the grant has the seed, and the ingest adds each replica with
@@ -186,12 +185,3 @@ Nothing is rewritten: a version without `tracks` is interleaved. The catalog's f
 For an interleaved version, a copy is its renditions in one group. 0.3.0 has left incomplete ones. The planner's first job is to complete the one with the most bytes
 that has room, by ordinary copies, and then to complete or retire the others; it never retires a rendition's last replica. Until then a playback lists the renditions of
 its own group. Stream records with `lower_renditions` in another group lose those entries when they are read.
-
-## Remaining work
-
-| Part | Files | Work |
-|---|---|---|
-| 2. Ingest and commands | `ingest`, `cli` but `play`, `media/demux/package`, `media/tracks` | Uploading the units of `TrackSplitter` and discarding a first pass, audio and subtitles without video, export, backups, `tracks`, `titles convert`, `key_systems` and HLS keys, encrypted periods |
-| 4. Gateway | `gateway`, `packaging`, `web` | A `Presentation` of tracks, the new names, key signalling, the browser tests with ClearKey |
-
-Ingest starts to write tracks in the last commit, when parts 3 and 4 can play them.

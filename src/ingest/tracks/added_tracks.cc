@@ -94,7 +94,7 @@ Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::str
     return added;
   }
   package.renditions.front().main_track = **main_track;
-  const auto timeline = std::make_shared<TitleTimeline>(std::vector(1, std::move(package.renditions)), base);
+  const auto timeline = std::make_shared<TitleTimeline>(std::vector(1, package.renditions), base);
   for (size_t index = 0; index < timeline->rendition_count(); ++index)
     added.splitters.emplace_back([timeline, index] { return TrackSplitter::OpenInput(timeline, index); });
   return added;
