@@ -19,7 +19,7 @@ constexpr UnitIndex kUnitCount = 14;
 // A node's link sends a unit in about 0.2 s.
 constexpr size_t kUnitLength = 250'000;
 constexpr double kLinkMbit = 10;
-constexpr Adaptivity kDirect{.is_adaptive = true, .is_direct = true};
+const Adaptivity kDirect{.is_adaptive = true, .is_direct = true};
 
 class UnitServiceTest : public testing::Test {
  protected:
