@@ -53,6 +53,9 @@ paths:
                 replaces_revoked_stream:
                   type: boolean
                   description: If that stream is revoked, admit a new one at its position instead of answering 404.
+                allow_stale_position:
+                  type: boolean
+                  description: If the stream's group is unavailable or lost, resume from a position that may be about 30 s older.
                 delivery:
                   enum: [gateway, direct]
                   default: gateway
@@ -109,8 +112,12 @@ paths:
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt, map.json]}}
     get:
       summary: Read a file that a manifest lists, or the [segment map](loader-protocol.md#the-segment-map) of a track
-      responses:
+      responses: &file_responses
         "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
+        "206": {description: The part that `Range` names.}
+        "304": {description: "`If-None-Match` has the file's `ETag`."}
+        "412": {description: "`If-Match` lacks the file's `ETag`."}
+        "416": {description: "`Range` starts after the file's end."}
         default: *error
   /playbacks/{token}/{rendition}/{track}/{file}:
     parameters:
@@ -120,9 +127,7 @@ paths:
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 0.m4s]}}
     get:
       summary: Read a track's playlist, init segment or media segment
-      responses:
-        "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
-        default: *error
+      responses: *file_responses
   /playbacks/{token}/subtitles/{track}/{file}:
     parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
     get:

@@ -398,7 +398,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/ServerName"}]
     put:
       summary: Record a gateway's heartbeat
-      description: Each gateway sends it to each head-end once a second. It affects only the status.
+      description: Each gateway sends it to each head-end once a second.
       security: [{backend: []}]
       requestBody:
         content:
@@ -414,7 +414,16 @@ paths:
                 reserved_mbit: {type: number}
                 limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
       responses:
-        "200": {description: The heartbeat is recorded., content: {application/json: {schema: {type: object}}}}
+        "200":
+          description: The heartbeat is recorded.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  available_mbit:
+                    type: number
+                    description: What all gateways may still admit beside the reserve for the loss of one. Absent if no reserve applies.
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a stopped gateway from the status

@@ -1,11 +1,12 @@
-# The gateway as a cache: interfaces
+# The gateway as a cache
 
-Status: designed, not built. [playback-credential.md](playback-credential.md) has the credential, the unit request and the segment map.
+Status: built, except for the [CDN mode](#cdn-not-built) and CMCD. [playback-credential.md](playback-credential.md) has the credential, the unit request and
+the segment map; `src/protocol/gateway.proto` has the messages.
 
 ## Problem
 
-Each playback is a viewer with eight node connections, and belongs to one gateway. That costs 25 ms for a start and 1.5 MiB for a playback,
-fetches a popular unit once for each viewer, and needs a takeover whenever a request reaches another gateway. Most bugs of the gateway are
+Each playback was a viewer with eight node connections, and belonged to one gateway. That cost 25 ms for a start and 1.5 MiB for a playback,
+fetched a popular unit once for each viewer, and needed a takeover whenever a request reached another gateway. Most bugs of the gateway were
 takeover bugs.
 
 ## Options
@@ -14,52 +15,75 @@ takeover bugs.
 |---|---|
 | Keep the sessions, and multiplex them over pooled connections | Saves the handshakes only. Ownership and takeovers stay |
 | Gateways read any unit with their own key | Simple, but a gateway's key would grant the library, and nodes could not keep a playback within its reservation |
-| Gateways send the loader's request with a playback's credential, and hold leases (chosen) | One request type on the nodes, and no ownership |
+| Gateways send the loader's request with a playback's ticket, and hold leases (chosen) | One `UnitExchange` on the nodes, and no ownership |
 
-## Parts
-
-| Class | Contract |
+| Transport | Result |
 |---|---|
-| `UnitSource` | `Fetch(credential, track, unit, deadline)` returns verified bytes. It pools connections for each node, and uses `ClassifySender` of the viewer library for hedging |
-| `UnitCache` | Bounded by `cache_mib`, and keyed by track id and unit, which never change their bytes. Concurrent misses share one fetch, which has the earliest deadline. If its playback is refused, it is repeated with another waiter's credential |
-| `LeaseTable` | `Authorize(credential)` completes once the stream has a lease. It is the only state of a playback, apart from its experience record |
-| `NodeDirectory` | Group configurations, in `state_directory`; refreshed from any node's answer |
-| `Packager` | Turns an interleaved unit into a track's segment. Stored tracks bypass it |
+| The nodes' HTTPS port | It is optional, and HTTP/1.1 needs a connection for each concurrent request |
+| The RPC port | Gateways do not reach it today, so it needs a new firewall rule, and it takes the cluster's key |
+| The viewer port (chosen) | Gateways already reach it. A token in `Subscribe` turns the connection into a multiplexed one: one for each worker and node |
 
-Every response passes `Authorize` immediately before it is written, cache hits and waiters included.
+## Leases
 
-## Leases and reports
+The first design renewed every playback at every node each second. At 100,000 playbacks in groups of eight, that is 800,000 record lookups a second to
+learn that nothing has changed. So the lease belongs to the connection:
 
-Each gateway sends one `RenewPlaybacks` to each node of a used group every second. A first request of a playback sends one at once.
+- A gateway *watches* a ticket once. The node sends its fence at once, and after each change.
+- A lease lasts 1.5 s and is renewed every 0.5 s, whatever the number of playbacks. It follows all earlier notices on the connection, so a gateway
+  that has a lease has every fence that the node knew when it granted it.
+- A playback is served while a read quorum (6 of 8) of nodes has granted a lease and sent no fence. One node would not do: it may be cut off from the
+  owner, but not from the gateway.
+- A node acknowledges a revocation once each watching gateway has repeated a barrier, or its lease has expired. A restarted node waits for one lease.
+  The first design's 5 s would have exceeded the owner's write timeout of 2 s, so one paused gateway would have failed every revocation.
+- A lease counts from the time of its request, on the monotonic and on the wall clock, since the first stops while a machine is suspended.
+  It is checked just before a response is written, cache hits included.
 
-```proto
-message RenewPlaybacks {
-  fixed64 gateway_id = 1;
-  repeated bytes credentials = 2;          // Only those that this connection has not yet sent.
-  repeated PlaybackReport reports = 3;     // Stream id, epoch, position and its version, state, fetched_until_us.
-  repeated fixed64 returned_streams = 4;
-}
-message PlaybackLeases {
-  uint32 duration_ms = 1;                  // At most 5,000.
-  repeated StreamRefusal refusals = 2;     // Revoked, fenced, without a reservation, or moved (with the pointer).
-  repeated fixed64 durable_reports = 3;
-}
-```
+## No owner
 
-A gateway counts a lease from the time at which it *sent* the request, on a clock that runs during a suspension. A lease needs grants from so many
-nodes that every write quorum of a revocation includes one of them, which `QuorumPolicy` states. One node's grant would not do: a node that is cut
-off from the owner, but not from the gateway, could renew for ever. A node acknowledges a revocation only after its leases for the stream are
-returned or have expired, and a restarted node assumes that it has granted one until 5 s have passed.
+A playback's URL has its ticket and the addresses of `parity_count` + 2 nodes, so a gateway that starts without head-ends can serve it. The first design
+had a state directory instead, which a new machine lacks. One case remains: a stream that has moved to another group needs a head-end at a gateway that
+has never seen that group.
 
-Positions keep today's order, `(epoch, generation, sequence)`, on the nodes, so two gateways that serve one playback need no coordination.
-`fetched_until_us` ends the reservation of a player without reports 60 s after its media would have ended.
+Positions keep their order on the nodes, so two gateways need no coordination. A report without a number gets the larger of the stored version + 1 and
+the wall time in microseconds. A player without reports is kept attached by *holds* in the nodes' memory, which end a minute after its media; a stored field
+would have cost a sync for each segment. The nodes tell earlier gateways of a later hold, so that only the latest one reserves.
+
+## Fetching
+
+The cache holds verified units, not segments, so audio and video of an interleaved title share a fetch, and stored tracks are sent from the unit's memory.
+Concurrent misses share a fetch, which has the earliest deadline and changes to another waiter's ticket if the nodes refuse the first. `ShouldHedge` and
+`FailoverPolicy` are the viewer library's. Gateways do no prefix XOR, so none is reserved.
+
+A request fetches the next segment ahead. A miss gets its deadline from a virtual clock that advances at the reserved rate, so a greedy player only uses
+the nodes' spare capacity. A seek is answered when two more units have arrived, or after 3 s.
 
 ## Capacity
 
-A gateway's heartbeat states its limit and use of link, CPU, memory and descriptors. Head-ends admit against the sum without the largest
-gateway, and count `max_playbacks_per_url` in the account's shard. A gateway that is short serves playbacks with a lease first.
+Head-ends answer a heartbeat with what remains of the sum of the capacities without the largest. While a gateway is down, that reserve counts as used.
+A crowd behind gateways counts once for each gateway in the forecast and the start rate. A viewer that returns to a full group keeps new viewers out
+for 3 s with each attempt, so it gets the next free capacity.
 
-## CDN
+The first CPU limit took the idle time of the gateway's cores, assumed no cache hit, and divided all CPU time by the bytes. That failed twice, with TLS:
+
+| Scenario | Result | Cause |
+|---|---|---|
+| `proxy_faults.json`, load average 115 on 32 cores | 954 viewers of 1,200; 29 stalled | Without idle time the limit fell to half a core, and with it the spare capacity for seeks. A mostly sleeping thread gets far more than that |
+| `gateway_overload.json` | 187 viewers; no stall | 750 refusals a second took 0.6 of the one core. They raised the cost of a byte, which caused more refusals |
+
+Now the available cores also follow from the share of its runnable time that a worker runs, the measured share of misses has a margin of a quarter, and
+`Retry-After` grows with the rate of refusals.
+
+## Results
+
+All runs had TLS, on a host of 32 cores that other work saturated.
+
+| Measurement | Result |
+|---|---|
+| `abandoned_sessions.json` | Passes: 149 viewers, no stall |
+| CPU time of a start with a new connection, three playlists and two init segments; 3 × 500 at a load average of 90 to 115 | Gateway 7.5 to 7.7 ms, nodes 15 to 17 ms, head-end 3.2 ms. The goal of 3 ms is missed |
+| Growth of the gateway's RSS for each of those playbacks | 8.8, 1.7 and 0.2 KiB |
+
+## CDN (not built)
 
 | Request | Answer |
 |---|---|

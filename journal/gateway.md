@@ -1,5 +1,7 @@
 # The gateway
 
+The sections on pacing, takeovers and stalls concern the design up to 0.3.0, with a viewer for each playback. [gateway-cache.md](gateway-cache.md) has its successor.
+
 ## One segment format
 
 Units hold all tracks, while dash.js and audio selection need one track in a segment. Filtering PIDs would have served

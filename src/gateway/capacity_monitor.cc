@@ -4,6 +4,7 @@
 
 #include "gateway/cache/cache_metrics.h"
 #include "gateway/playback/playback_metrics.h"
+#include "gateway/playback/retryable.h"
 #include "io/http/http.h"
 #include "protocol/gateway_sizing.h"
 
@@ -14,8 +15,12 @@ constexpr Duration kUpdateInterval = 500ms;
 constexpr double kAveragingSeconds = 3;
 // The calibration counts as much as a measurement at this load, which hides the cost of an idle process.
 constexpr double kCalibrationCoreCount = 0.1;
-// The scheduler gives a gateway about this much even if other processes keep its cores busy.
-constexpr double kMinCoreCount = 0.5;
+// The share of the playbacks that may seek at once, to units that the cache lacks.
+constexpr double kSeekBurstShare = 0.25;
+// Refusals cost CPU time too. With this much Retry-After for each refusal per second, their rate grows only with the
+// square root of the number of refused players.
+constexpr Duration kRetryDelayPerRefusalRate = 100ms;
+constexpr Duration kMaxRetryDelay = 60s;
 // Listeners, event loops, files and the connections to head-ends.
 constexpr double kFixedDescriptorCount = 32;
 constexpr double kDescriptorsPerWorker = 16;
@@ -37,8 +42,8 @@ CapacityMonitor::CapacityMonitor(Runtime runtime, const GatewayHost& host, const
 }
 
 CapacityMonitor::Sample CapacityMonitor::TakeSample() const {
-  return {runtime_.loop.Now(), host_.cpu_meter.TakeSample(),
-          GetSentByteCounter(runtime_.metrics).Value() + GetFetchedByteCounter(runtime_.metrics).Value()};
+  return {runtime_.loop.Now(), host_.cpu_meter.TakeSample(), GetSentByteCounter(runtime_.metrics).Value(),
+          GetFetchedByteCounter(runtime_.metrics).Value(), GetLinkRefusalCounter(runtime_.metrics).Value()};
 }
 
 void CapacityMonitor::UpdateAverages() {
@@ -50,10 +55,35 @@ void CapacityMonitor::UpdateAverages() {
     average = std::lerp(average, std::max(increase, 0.0) / elapsed_s, 1 - std::exp(-elapsed_s / kAveragingSeconds));
   };
   double run_s = 0;
-  for (const auto& [id, times] : sample_.cpu.threads) run_s += times.run_s - previous.cpu.threads[id].run_s;
+  double wait_s = 0;
+  for (const auto& [id, times] : sample_.cpu.threads) {
+    run_s += times.run_s - previous.cpu.threads[id].run_s;
+    wait_s += times.wait_s - previous.cpu.threads[id].wait_s;
+  }
   update(used_core_count_, run_s);
+  update(waiting_thread_count_, wait_s);
   update(busy_share_, sample_.cpu.core_busy_s - previous.cpu.core_busy_s);
-  update(moved_bytes_per_second_, sample_.moved_byte_count - previous.moved_byte_count);
+  update(sent_bytes_per_second_, sample_.sent_byte_count - previous.sent_byte_count);
+  update(fetched_bytes_per_second_, sample_.fetched_byte_count - previous.fetched_byte_count);
+  update(refusals_per_second_, sample_.refusal_count - previous.refusal_count);
+}
+
+double CapacityMonitor::EstimateCpuMbit() const {
+  const double pool_core_count = sample_.cpu.pool_core_count;
+  const double max_core_count = std::min<double>(pool_core_count, options_.worker_threads);
+  const double idle_core_count = pool_core_count * std::max(1 - busy_share_, 0.0);
+  // On busy cores, a worker that is always runnable would get the share that it now gets while it is runnable.
+  const double running_share =
+      (used_core_count_ + kCalibrationCoreCount) / (used_core_count_ + kCalibrationCoreCount + waiting_thread_count_);
+  const double core_count =
+      std::min(std::max(used_core_count_ + idle_core_count, running_share * max_core_count), max_core_count);
+
+  const double calibration_rate = kCalibrationCoreCount / calibrated_seconds_per_byte_ / 2;  // In each direction.
+  const double sent_rate = sent_bytes_per_second_ + calibration_rate;
+  const double fetched_rate = fetched_bytes_per_second_ + calibration_rate;
+  const double seconds_per_byte = (used_core_count_ + kCalibrationCoreCount) / (sent_rate + fetched_rate);
+  const double miss_share = std::min((fetched_rate / sent_rate) + kSeekBurstShare, 1.0);
+  return 8e-6 * kGatewayCpuShare * core_count / ((1 + miss_share) * seconds_per_byte);
 }
 
 void CapacityMonitor::UpdateLimits() {
@@ -61,17 +91,11 @@ void CapacityMonitor::UpdateLimits() {
   GatewayCapacity::Limits limits{.link_mbit = options_.link_mbit};
   limits.memory_mbit =
       8e-6 * static_cast<double>(uint64_t{options_.cache_mib} << 20) / ToSeconds(kCachedMediaPerPlayback);
+  if (calibrated_seconds_per_byte_ > 0) limits.cpu_mbit = EstimateCpuMbit();
+  limits.retry_after = std::clamp<Duration>(std::lround(refusals_per_second_) * kRetryDelayPerRefusalRate,
+                                            kRefusalRetryDelay, kMaxRetryDelay);
 
   const double worker_count = options_.worker_threads;
-  if (calibrated_seconds_per_byte_ > 0) {
-    const double pool_core_count = sample_.cpu.pool_core_count;
-    const double free_core_count = used_core_count_ + (pool_core_count * std::max(1 - busy_share_, 0.0));
-    const double core_count = std::min({std::max(free_core_count, kMinCoreCount), pool_core_count, worker_count});
-    const double seconds_per_byte = (used_core_count_ + kCalibrationCoreCount) /
-                                    (moved_bytes_per_second_ + (kCalibrationCoreCount / calibrated_seconds_per_byte_));
-    limits.cpu_mbit = 8e-6 * kGatewayCpuShare * core_count / (2 * seconds_per_byte);
-  }
-
   const double free_descriptor_count = static_cast<double>(host_.read_descriptor_limit()) - kFixedDescriptorCount -
                                        (kDescriptorsPerWorker * worker_count) -
                                        GetNodeConnectionGauge(runtime_.metrics).Value();

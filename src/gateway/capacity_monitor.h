@@ -17,9 +17,9 @@ struct GatewayHost {
 
 // Keeps the limits of a GatewayCapacity up to date.
 //
-// The CPU's limit is the bitrate at which the cores that the gateway can get would be busy if no request hit the cache,
-// since a seek turns hits into misses. The cost of a byte starts from a calibration, and follows the measured one as
-// the load rises. Not thread-safe.
+// The CPU's limit is the bitrate at which the cores that the gateway can get would be busy after a burst of seeks,
+// which turns cache hits into misses. The cost of a byte and the share of misses start from a calibration without hits,
+// and follow the measured ones as the load rises. Not thread-safe.
 class CapacityMonitor {
  public:
   // `host.cpu_meter` must outlive the monitor.
@@ -31,11 +31,14 @@ class CapacityMonitor {
   struct Sample {
     TimePoint time;
     CpuSample cpu;
-    double moved_byte_count = 0;  // Received from nodes, and sent to players.
+    double sent_byte_count = 0;     // To players.
+    double fetched_byte_count = 0;  // From nodes.
+    double refusal_count = 0;
   };
 
   [[nodiscard]] Sample TakeSample() const;
   void UpdateAverages();
+  [[nodiscard]] double EstimateCpuMbit() const;
   void UpdateLimits();
 
   Runtime runtime_;
@@ -46,8 +49,11 @@ class CapacityMonitor {
   Sample sample_;
   // Exponential averages.
   double used_core_count_ = 0;
-  double busy_share_ = 0;  // Of the gateway's cores, for any process.
-  double moved_bytes_per_second_ = 0;
+  double waiting_thread_count_ = 0;  // Runnable, but without a core.
+  double busy_share_ = 0;            // Of the gateway's cores, for any process.
+  double sent_bytes_per_second_ = 0;
+  double fetched_bytes_per_second_ = 0;
+  double refusals_per_second_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

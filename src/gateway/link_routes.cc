@@ -62,7 +62,8 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
-  const Result<Json> body = call.ParseBody({"title", "stream_id", "replaces_revoked_stream", "delivery"});
+  const Result<Json> body =
+      call.ParseBody({"title", "stream_id", "replaces_revoked_stream", "delivery", "allow_stale_position"});
   if (!body) return call.Fail(ForwardError(body));
   const auto title = GetJsonField<std::string>(*body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
@@ -75,6 +76,8 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (!stream_id) return call.Fail(ForwardError(stream_id));
   const auto replaces_revoked_stream = GetJsonField<bool>(*body, "replaces_revoked_stream", false);
   if (!replaces_revoked_stream) return call.Fail(ForwardError(replaces_revoked_stream));
+  const auto allows_stale_position = GetJsonField<bool>(*body, "allow_stale_position", false);
+  if (!allows_stale_position) return call.Fail(ForwardError(allows_stale_position));
   const auto delivery = GetJsonField<std::string>(*body, "delivery", "gateway");
   if (delivery != "gateway" && delivery != "direct")
     return call.Fail(MakeError(ErrorCode::kInvalidArgument, R"(the field "delivery" must be gateway or direct)"));
@@ -96,7 +99,8 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   shard.starter.StartPlayback(std::move(link), *stream_id,
                               {.is_aborted = call.GetAbortFlag(),
                                .replaces_revoked_stream = *replaces_revoked_stream,
-                               .is_direct = delivery == "direct"},
+                               .is_direct = delivery == "direct",
+                               .allows_stale_position = *allows_stale_position},
                               call.ContinueWith(describe_playback));
 }
 

@@ -1,6 +1,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <thread>
 
 #include "cli/daemon/daemon.h"
@@ -32,6 +33,10 @@ void CompleteGatewayOptions(GatewayOptions& options) {
 }
 
 void ServeGateway(Daemon& daemon, GatewayOptions options) {
+  const std::unique_ptr<CpuMeter> cpu_meter = daemon.GetSystem().CreateCpuMeter();
+  // Workers that share a core would only split the batches and the connections to the nodes.
+  const auto core_count = static_cast<uint32_t>(std::ceil(cpu_meter->TakeSample().pool_core_count));
+  options.worker_threads = std::clamp(core_count, 1U, options.worker_threads);
   std::vector<std::unique_ptr<SystemRuntime>> systems;
   std::vector<Runtime> workers;
   TlsOptions tls = daemon.GetTlsOptions();
@@ -40,7 +45,6 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
     systems.push_back(GetValueOrThrow(SystemRuntime::Create(tls, /*shares_ports=*/true)));
     workers.push_back(systems.back()->GetRuntime());
   }
-  const std::unique_ptr<CpuMeter> cpu_meter = daemon.GetSystem().CreateCpuMeter();
   const GatewayHost host{*cpu_meter, [] { return static_cast<uint64_t>(sysconf(_SC_OPEN_MAX)); }};
   const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), host, daemon.GetKeys(), options, workers));
   std::vector<std::jthread> threads;

@@ -112,6 +112,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_admission_id(client_.GenerateRequestId());
   message.set_allow_stale_position(request.adaptivity.allows_stale_position);
   message.set_max_streams(request.max_streams);
+  message.set_max_link_streams(request.max_link_streams);
   message.set_idempotency_key(request.idempotency_key);
   message.set_audio(request.adaptivity.audio);
   message.set_has_prefix_xor(request.has_prefix_xor);
@@ -134,12 +135,13 @@ void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<Admi
 }
 
 void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity,
-                                     const proto::LinkClaims& link, const std::function<bool()>& is_aborted,
-                                     Callback<AdmissionResult> done) {
+                                     const proto::LinkClaims& link, uint32_t max_link_streams,
+                                     const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
   ApiRequest request = MakeResumeRequest(id, viewer_epoch, adaptivity);
   request.body["link_id"] = FormatId(LinkId{link.link_id()});
   request.body["link_signed_unix_ms"] = GetSigningTime(link);
   request.body["max_streams"] = link.max_streams();
+  request.body["max_link_streams"] = max_link_streams;
   request.is_aborted = is_aborted;
   RequestConditionally(client_, id, std::move(request), std::move(done));
 }
@@ -176,6 +178,10 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
   RequestInfo(client_, id, /*allows_stale_position=*/false, std::move(done));
+}
+
+void StreamApi::LookUpForResume(StreamId id, bool allows_stale_position, Completion<proto::StreamInfo> done) {
+  RequestInfo(client_, id, allows_stale_position, std::move(done));
 }
 
 void StreamApi::RevokeStream(StreamId id, Completion<> done) {

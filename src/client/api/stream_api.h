@@ -37,6 +37,7 @@ struct AdmissionRequest {
   Adaptivity adaptivity;
   uint64_t link_id = 0;
   uint32_t max_streams = 0;
+  uint32_t max_link_streams = 0;
   int64_t link_signed_unix_ms = 0;
   std::function<bool()> is_aborted;  // See ApiRequest.
 };
@@ -90,7 +91,8 @@ class StreamApi {
   // Resumes for the holder of `link`, whose limit and revocation then apply to the stream. `viewer_epoch` is from a
   // lookup. For `is_aborted`, see ApiRequest.
   void ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity, const proto::LinkClaims& link,
-                            const std::function<bool()>& is_aborted, Callback<AdmissionResult> done);
+                            uint32_t max_link_streams, const std::function<bool()>& is_aborted,
+                            Callback<AdmissionResult> done);
   // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the
   // stream since. With `is_takeover`, the viewer's earlier tickets are fenced.
   void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
@@ -101,6 +103,8 @@ class StreamApi {
   // RenewStream with `is_takeover`.
   void TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
+  // With `allows_stale_position`, see proto::ResumeRequest.
+  void LookUpForResume(StreamId id, bool allows_stale_position, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.
   void RevokeStream(StreamId id, Completion<> done);
   // Fails with kPermissionDenied if `link` was revoked.

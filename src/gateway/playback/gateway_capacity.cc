@@ -69,6 +69,11 @@ TimePoint GatewayCapacity::ChargeSpareCapacity(uint64_t byte_count, TimePoint no
   return spare_end_time_;
 }
 
+Duration GatewayCapacity::GetRetryDelay() const {
+  const std::scoped_lock lock(mutex_);
+  return limits_.retry_after;
+}
+
 GatewayCapacity::Status GatewayCapacity::GetStatus() const {
   const std::scoped_lock lock(mutex_);
   const double reserved_mbit = 1e-6 * static_cast<double>(bitrates_.GetUsage());

@@ -20,6 +20,7 @@ class GatewayCapacity {
     double cpu_mbit = HUGE_VAL;
     double memory_mbit = HUGE_VAL;
     uint64_t playback_count = UINT64_MAX;
+    Duration retry_after{};  // For a refused new playback.
   };
 
   struct Status {
@@ -46,6 +47,7 @@ class GatewayCapacity {
   TimePoint ChargeSpareCapacity(uint64_t byte_count, TimePoint now);
 
   [[nodiscard]] Status GetStatus() const;
+  [[nodiscard]] Duration GetRetryDelay() const;
 
  private:
   // Returns the scarcest of the link, the CPU and the memory. Requires the lock.

@@ -66,31 +66,35 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
 
 void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
   const StreamId id{start->claims.stream_id()};
-  StreamApi(table_.headend()).LookUpStream(id, [this, start, id](const Result<proto::StreamInfo>& stream) {
-    if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
-    if (start->title_error) {
-      const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
-      if (!has_reservation || NormalizeTitleName(stream->title()) != NormalizeTitleName(start->claims.link().title()))
-        return start->done(MakeRetryable(std::unexpected(*start->title_error)));
-      start->title.set_title_id(stream->title_id());
-    }
-    const bool is_revoked = stream->state() == "revoked";
-    const bool is_of_deleted_film = stream->title_version() < start->title.first_version();
-    if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
-        (is_revoked && (!start->options.replaces_revoked_stream || is_of_deleted_film))) {
-      return start->done(
-          MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
-    }
-    if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
-    if (is_revoked) {
-      start->claims.clear_stream_id();
-      start->start_time = FromSeconds(stream->position_s());
-      return RequestAdmission(start, Claimant::kNewPlayback);
-    }
-    start->viewer_epoch = stream->viewer_epoch();
-    table_.ReleaseStream(id);
-    RequestAdmission(start, stream->state() == "stopped" ? Claimant::kNewPlayback : Claimant::kAdmittedPlayback);
-  });
+  StreamApi(table_.headend())
+      .LookUpForResume(
+          id, start->options.allows_stale_position, [this, start, id](const Result<proto::StreamInfo>& stream) {
+            if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
+            if (start->title_error) {
+              const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
+              if (!has_reservation ||
+                  NormalizeTitleName(stream->title()) != NormalizeTitleName(start->claims.link().title()))
+                return start->done(MakeRetryable(std::unexpected(*start->title_error)));
+              start->title.set_title_id(stream->title_id());
+            }
+            const bool is_revoked = stream->state() == "revoked";
+            const bool is_of_deleted_film = stream->title_version() < start->title.first_version();
+            if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
+                (is_revoked && (!start->options.replaces_revoked_stream || is_of_deleted_film))) {
+              return start->done(MakeRetryable(
+                  MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
+            }
+            if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
+            if (is_revoked) {
+              start->claims.clear_stream_id();
+              start->start_time = FromSeconds(stream->position_s());
+              return RequestAdmission(start, Claimant::kNewPlayback);
+            }
+            start->viewer_epoch = stream->viewer_epoch();
+            table_.ReleaseStream(id);
+            RequestAdmission(start,
+                             stream->state() == "stopped" ? Claimant::kNewPlayback : Claimant::kAdmittedPlayback);
+          });
 }
 
 Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder ladder, proto::Ticket::Delivery delivery,
@@ -111,7 +115,10 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
       start.reservation = std::move(*reservation);
       return ladder.begin()->second;
     }
-    if (ladder.size() == 1) return MakeRetryable(ForwardError(reservation));
+    if (ladder.size() == 1) {
+      const bool is_new = claimant == Claimant::kNewPlayback;
+      return MakeRetryable(ForwardError(reservation), is_new ? table_.GetRetryDelay() : 0s);
+    }
   }
 }
 
@@ -130,13 +137,14 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
 
   start->claimant = claimant;
   start->adaptivity.is_direct = start->options.is_direct;
+  start->adaptivity.allows_stale_position = start->options.allows_stale_position;
   const proto::PlaybackClaims& claims = start->claims;
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
   const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
   if (claims.stream_id() != 0) {
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
-                                    is_aborted, open_playback);
+                                    table_.max_playbacks_per_url(), is_aborted, open_playback);
   }
   const Duration duration(start->title.renditions(static_cast<int>(*rendition)).duration_us());
   api.AdmitStream({.title = claims.link().title(),
@@ -148,6 +156,7 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
                    .adaptivity = start->adaptivity,
                    .link_id = claims.link().link_id(),
                    .max_streams = claims.link().max_streams(),
+                   .max_link_streams = table_.max_playbacks_per_url(),
                    .link_signed_unix_ms = GetSigningTime(claims.link()),
                    .is_aborted = is_aborted},
                   open_playback);

@@ -22,6 +22,7 @@ struct StartOptions {
   bool replaces_revoked_stream = false;
   // The player has a loader, which can fetch from the nodes.
   bool is_direct = false;
+  bool allows_stale_position = false;  // See proto::ResumeRequest.
 };
 
 // Admits new playbacks and resumes streams. A playback gets the highest rendition for which both the gateway's link and

@@ -27,6 +27,7 @@ class PlaybackTable {
 
   [[nodiscard]] HeadendClient& headend() { return *headend_; }
   [[nodiscard]] uint32_t max_playbacks_per_url() const { return max_playbacks_per_url_; }
+  [[nodiscard]] Duration GetRetryDelay() const { return context_.capacity.GetRetryDelay(); }
 
  private:
   // This table's share of a gauge.

@@ -27,8 +27,9 @@ class AccountTest : public StreamServiceTest {
     return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
   }
   Result<Admission> ResumeWithLink(const Admission& admission, const proto::LinkClaims& link) {
-    return world.Await<Admission>(
-        [&](auto done) { api.ResumeStreamWithLink(admission.stream_id, 1, {}, link, [] { return false; }, done); });
+    return world.Await<Admission>([&](auto done) {
+      api.ResumeStreamWithLink(admission.stream_id, 1, {}, link, /*max_link_streams=*/0, [] { return false; }, done);
+    });
   }
   // Returns a stream that has a viewer.
   Admission StartViewer(uint32_t max_streams) {

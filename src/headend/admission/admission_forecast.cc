@@ -81,9 +81,11 @@ void AdmissionForecast::Rebuild(const GroupResources& resources, WallTime now) {
   backlog_ = BacklogForecast(resources.GetLayout(), (now - kQueueMemory).time_since_epoch() / 1s);
   double unit_count = 0;
   VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
-    const auto rate = static_cast<double>(cohort.bits_per_second);
+    const Cohort fetching = SelectFetchingStreams(key, cohort, resources.gateway_count);
+    const auto rate = static_cast<double>(fetching.bits_per_second);
+    const double leader_share = std::min(1.0, static_cast<double>(leader_count) / fetching.stream_count);
     backlog_.AddStreams(schedules_.GetSchedule(usage.shape, key, now),
-                        MakeStreams(key.phase_s, rate, rate * leader_count / cohort.stream_count, resources));
+                        MakeStreams(key.phase_s, rate, rate * leader_share, resources));
     unit_count += usage.shape.map.unit_count;
   });
   max_age_ = std::max(kMinRebuildInterval, FromSeconds(unit_count / kMaxRebuiltUnitsPerSecond));
@@ -115,8 +117,14 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   const double peak_factor = 1 + (other_share * ComputeExcessShare(resources, load));
   if (const LoadShare share = ComputeLoadShare(resources, load); share.value * peak_factor > 1) return share.resource;
 
+  // It still reserves its mean load, since it may seek.
+  if (is_popular && usage->audience.SharesUnits(key, resources.gateway_count)) {
+    saved_load_ = saved_load;
+    return std::nullopt;
+  }
   if (is_popular && replica.duration > Audience::kFillTime &&
-      !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(resources))) {
+      !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(resources),
+                                   resources.gateway_count)) {
     return Resource::kStartRate;
   }
   if (refused_cohorts_.contains({replica.id, key}) || !TryAddBacklog(candidate, is_follower, resources, now)) {

@@ -23,8 +23,9 @@ Task<Manifest> MakeManifest(ReplicaId /*replica*/) {
 class AdmissionForecastTest : public testing::Test {
  protected:
   std::optional<Resource> OfferStream(AdmissionForecast& forecast, uint64_t replica = 1) {
-    const Reservation reservation{
+    Reservation reservation{
         1, {ReplicaId{replica}, kMap, kUnitCount * 2s, 4e6, 1'500'000}, {4e6, 0.4e6, 0, ViewerXor::kPrefix}, now_};
+    reservation.is_cached = resources_.gateway_count > 0;
     const std::optional<Resource> resource = forecast.TryAddStream(reservation, resources_, now_);
     if (!resource) table_.PutReservation(StreamId{table_.size()}, reservation);
     return resource;
@@ -85,6 +86,15 @@ TEST_F(AdmissionForecastTest, ANewOwnerKeepsOtherTitlesOutOfACrowdsFuturePeaks) 
   for (uint64_t replica = 2; replica < 300; ++replica) OfferStream(new_forecast, replica);
   EXPECT_EQ(OfferStream(new_forecast, 300), Resource::kLink);
   EXPECT_LT(ComputeLoadShare(resources_, new_forecast.ComputeLoad(resources_)).value, 0.9);
+}
+
+TEST_F(AdmissionForecastTest, ACrowdBehindGatewaysStartsAtOnceButReservesItsMeanLoad) {
+  resources_.gateway_count = 3;
+  std::optional<Resource> resource;
+  while (!resource) resource = OfferStream(forecast_);
+  EXPECT_EQ(resource, Resource::kLink);
+  EXPECT_GT(table_.size(), 400);
+  EXPECT_LT(table_.size(), 7 * 400 / 4);
 }
 
 TEST_F(AdmissionForecastTest, PacesOnlyTheStartsOfTheCrowdsTitle) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 namespace stripecast {
 namespace {
@@ -11,6 +12,17 @@ namespace {
 constexpr double kMinBurstStreamCount = 8;
 
 }  // namespace
+
+Cohort SelectFetchingStreams(const CohortKey& key, const Cohort& cohort, uint32_t gateway_count) {
+  if (!key.is_cached || gateway_count == 0 || std::cmp_less_equal(cohort.stream_count, gateway_count)) return cohort;
+  return {static_cast<int>(gateway_count), cohort.bits_per_second / cohort.stream_count * gateway_count};
+}
+
+bool Audience::SharesUnits(const CohortKey& key, uint32_t gateway_count) const {
+  const auto cohort = cohorts_.find(key);
+  return key.is_cached && gateway_count > 0 && cohort != cohorts_.end() &&
+         std::cmp_greater_equal(cohort->second.stream_count, gateway_count);
+}
 
 void Audience::AddStream(const CohortKey& key, double bits_per_second, int sign) {
   Cohort& cohort = cohorts_[key];
@@ -24,7 +36,8 @@ bool Audience::HasEarlierCohort(CohortKey key) const {
   return cohorts_.contains(key);
 }
 
-bool Audience::AllowsStart(int64_t phase_s, double bits_per_second, double group_bits_per_second) const {
+bool Audience::AllowsStart(int64_t phase_s, double bits_per_second, double group_bits_per_second,
+                           uint32_t gateway_count) const {
   const double tokens_per_second = group_bits_per_second / ToSeconds(kFillTime);
   // Returns the most that any range of phases from `phase_s` into `cohorts` exceeds its tokens.
   const auto compute_max_excess = [&](const auto& cohorts) {
@@ -33,7 +46,7 @@ bool Audience::AllowsStart(int64_t phase_s, double bits_per_second, double group
     for (const auto& [key, cohort] : cohorts) {
       const Duration distance = std::abs(key.phase_s - phase_s) * 1s;
       if (distance > kFillTime) break;
-      sum += static_cast<double>(cohort.bits_per_second);
+      sum += static_cast<double>(SelectFetchingStreams(key, cohort, gateway_count).bits_per_second);
       max_excess = std::max(max_excess, sum - (tokens_per_second * ToSeconds(distance)));
     }
     return max_excess;

@@ -11,20 +11,24 @@ namespace stripecast {
 // Streams of one replica that need the same transfers in the same second.
 struct CohortKey {
   // `phase` is the time at which the stream was, or would have been, at media time 0.
-  static CohortKey ForStream(WallTime phase, const StreamProfile& profile) {
-    return {phase.time_since_epoch() / 1s, profile.mirror_level, profile.viewer_xor};
+  static CohortKey ForStream(WallTime phase, const StreamProfile& profile, bool is_cached) {
+    return {phase.time_since_epoch() / 1s, profile.mirror_level, profile.viewer_xor, is_cached};
   }
   auto operator<=>(const CohortKey&) const = default;
 
   int64_t phase_s = 0;
   uint32_t mirror_level = 0;
   ViewerXor viewer_xor = ViewerXor::kNone;
+  bool is_cached = false;  // The streams play through gateways, each of which fetches a unit once for all of them.
 };
 
 struct Cohort {
   int stream_count = 0;
   int64_t bits_per_second = 0;
 };
+
+// Returns the streams of `cohort` for which the nodes send units. `gateway_count` is 0 if it is not known.
+Cohort SelectFetchingStreams(const CohortKey& key, const Cohort& cohort, uint32_t gateway_count);
 
 // The playheads of one replica's playing streams. Not thread-safe.
 class Audience {
@@ -40,9 +44,13 @@ class Audience {
   // Returns whether the cohort one second ahead of `key` exists.
   [[nodiscard]] bool HasEarlierCohort(CohortKey key) const;
 
+  // Returns whether one more stream with `key` makes the nodes send nothing more; see SelectFetchingStreams.
+  [[nodiscard]] bool SharesUnits(const CohortKey& key, uint32_t gateway_count) const;
+
   // Returns whether one more stream at `phase_s` conforms to a token bucket over phases, which gains
   // `group_bits_per_second` in kFillTime. It has no state but the playheads, so a new owner continues it.
-  [[nodiscard]] bool AllowsStart(int64_t phase_s, double bits_per_second, double group_bits_per_second) const;
+  [[nodiscard]] bool AllowsStart(int64_t phase_s, double bits_per_second, double group_bits_per_second,
+                                 uint32_t gateway_count) const;
 
   [[nodiscard]] const std::map<CohortKey, Cohort>& cohorts() const { return cohorts_; }
 

@@ -23,6 +23,7 @@ struct GroupResources {
   double excess_rate = 0;   // The bits per second by which its streams will exceed their mean bitrates at their peak.
   double discard_rate = 0;  // The bits per second that the group sends for units that seeks and closes discard.
   uint32_t reserved_faults = 0;  // See GroupLayout.
+  uint32_t gateway_count = 0;
 };
 
 // The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix or from layers.

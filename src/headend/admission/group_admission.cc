@@ -74,7 +74,8 @@ GroupResources GroupAdmission::GetResources() const {
                            .cpu_mbit = cpu_capacity_.node_mbit,
                            .cpu_stream_mbit = cpu_capacity_.stream_mbit,
                            .discard_rate = table_.discard_rate(),
-                           .reserved_faults = table_.layout().reserved_fault_count()};
+                           .reserved_faults = table_.layout().reserved_fault_count(),
+                           .gateway_count = context_.cluster.GetGatewayCount()};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());

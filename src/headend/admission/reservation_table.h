@@ -23,7 +23,7 @@ struct ReplicaShape {
 };
 
 struct Reservation {
-  [[nodiscard]] CohortKey GetCohortKey() const { return CohortKey::ForStream(phase, profile); }
+  [[nodiscard]] CohortKey GetCohortKey() const { return CohortKey::ForStream(phase, profile, is_cached); }
 
   uint64_t resume_epoch = 0;  // Of the latest ticket.
   ReplicaShape replica;
@@ -32,6 +32,7 @@ struct Reservation {
   std::vector<ReplicaId> covered_replicas;  // The other replicas that the ticket covers.
   // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
   bool pauses_without_connection = false;
+  bool is_cached = false;  // See CohortKey.
 };
 
 struct ReplicaUsage {

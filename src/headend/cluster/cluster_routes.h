@@ -44,7 +44,7 @@ class ClusterRoutes {
   ClusterController& controller_;
   ErasureScheme default_scheme_;
   GroupFormer group_former_;
-  GatewayRegistry gateways_{context_};
+  GatewayRegistry gateways_{context_, controller_.view()};
   TaskGroup retirements_;
 };
 

@@ -87,6 +87,9 @@ class ClusterView {
   // Returns the live head-ends, this one included, sorted by name.
   [[nodiscard]] virtual std::vector<proto::HeadendRecord> GetLiveHeadends() const = 0;
 
+  // Returns the number of listed gateways, up or down.
+  [[nodiscard]] virtual uint32_t GetGatewayCount() const = 0;
+
   // `observer(group, is_owned)` runs after this head-end has gained or lost a group. A new term is a loss followed by a
   // gain. After a loss, the group may no longer exist. The end of another head-end's term also counts as a loss.
   virtual void AddOwnershipObserver(Callback<GroupIndex, bool> observer) = 0;

@@ -13,8 +13,9 @@ constexpr size_t kMaxGatewayCount = 1000;
 
 }  // namespace
 
-GatewayRegistry::GatewayRegistry(HeadendContext context)
+GatewayRegistry::GatewayRegistry(HeadendContext context, ViewPublisher& view)
     : context_(context),
+      view_(view),
       loop_(context.runtime.loop),
       start_time_(loop_.Now()),
       timer_(loop_.CreateTimer([this] { ReadNames(); })) {
@@ -94,6 +95,7 @@ void GatewayRegistry::ReadNames() {
   context_.store.ReadAllPages(MakePrefixRange(kKeyPrefix), lifetime_.Bind([this](const Result<RangeResult>& keys) {
     timer_->StartAfter(kReadInterval);
     if (keys) ReconcileNames(*keys);
+    view_.SetGatewayCount(gateways_.size());
   }));
 }
 

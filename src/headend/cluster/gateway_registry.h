@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "headend/cluster/view_publisher.h"
 #include "headend/headend_context.h"
 #include "protocol/experience.pb.h"
 
@@ -13,7 +14,8 @@ namespace stripecast {
 // gateways may still admit.
 class GatewayRegistry {
  public:
-  explicit GatewayRegistry(HeadendContext context);
+  // `view` must outlive the registry, which sets its count of gateways.
+  GatewayRegistry(HeadendContext context, ViewPublisher& view);
 
   // Returns the member "gateways" of GET /v1/status.
   [[nodiscard]] Json DescribeGateways() const;
@@ -34,6 +36,7 @@ class GatewayRegistry {
   void ReconcileNames(const RangeResult& stored_keys);
 
   HeadendContext context_;
+  ViewPublisher& view_;
   EventLoop& loop_;
   TimePoint start_time_;
   std::map<std::string, Heartbeat> gateways_;

@@ -12,6 +12,9 @@ class ViewPublisher final : public ClusterView {
  public:
   ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& events);
 
+  void SetGatewayCount(uint32_t count) { gateway_count_ = count; }
+  [[nodiscard]] uint32_t GetGatewayCount() const override { return gateway_count_; }
+
   void RefreshView();
   // Refreshes after a short delay, so that a burst of reports costs one refresh.
   void ScheduleRefresh();
@@ -53,6 +56,7 @@ class ViewPublisher final : public ClusterView {
   std::function<proto::AdmissionStatus(GroupIndex)> get_admission_status_;
   std::vector<std::function<Result<>(GroupIndex)>> removal_checks_;
   std::function<DamageSummary()> summarize_damage_ = [] { return DamageSummary(); };
+  uint32_t gateway_count_ = 0;
 };
 
 }  // namespace stripecast

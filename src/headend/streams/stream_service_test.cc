@@ -228,7 +228,7 @@ TEST_F(StreamServiceTest, APausedHeadendDropsTheResumeOfAnAbortedCall) {
   bool is_aborted = false;
   std::optional<AdmissionResult> result;
   api.ResumeStreamWithLink(
-      admission.stream_id, 1, {}, {}, [&] { return is_aborted; },
+      admission.stream_id, 1, {}, {}, /*max_link_streams=*/0, [&] { return is_aborted; },
       [&](AdmissionResult resumed) { result = std::move(resumed); });
   world.RunFor(200ms);
   is_aborted = true;

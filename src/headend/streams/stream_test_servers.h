@@ -107,6 +107,7 @@ struct TestHeadend : TestServer, ClusterView {
   [[nodiscard]] const proto::CatalogStamp& GetCatalogStamp() const override { return stamp; }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups; }
   [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override { return removed_groups.contains(group); }
+  [[nodiscard]] uint32_t GetGatewayCount() const override { return 0; }
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override {
     std::vector<proto::HeadendRecord> records(2);
     for (size_t index = 0; index < records.size(); ++index)

@@ -179,13 +179,17 @@ def test_playback_moves_back_and_forth_between_gateways(start_cluster: StartClus
         assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(2 * index, abs=0.03)
 
 
-def test_takeover_frees_the_previous_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
-    cluster = start_cluster({"gateway.max_playbacks_per_url": 1}, gateways=2, group_size=3)
+def test_move_frees_the_previous_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(gateways=2, group_size=3)
     url = ingest_film(cluster, make_film())
     client = HlsClient(cluster, url)
     client.base_url = client.base_url.replace(cluster.gateway_url, cluster.gateway_urls[1])
     client.fetch_body("0/0/0.m4s")
-    wait_until(lambda: client.send_request(url).status == 200, "the first gateway frees the playback", timeout_s=15)
+
+    def count_playbacks() -> list[int]:
+        return [gateway["playback_count"] for gateway in cluster.request("GET", "/v1/status").json["gateways"]]
+
+    wait_until(lambda: count_playbacks() == [0, 1], "the first gateway frees the playback", timeout_s=15)
 
 
 def test_reported_pause_keeps_the_reservation_without_the_gateway(

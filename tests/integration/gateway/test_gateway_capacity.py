@@ -2,6 +2,7 @@
 
 import json
 import resource
+from typing import Any
 
 import pytest
 
@@ -12,7 +13,7 @@ from tests.support.polling import wait_until
 from tests.support.programs import run_program
 
 
-def list_gateways(cluster: LocalCluster) -> list[dict]:
+def list_gateways(cluster: LocalCluster) -> list[Any]:
     return list(cluster.request("GET", "/v1/status").json["gateways"])
 
 
@@ -28,7 +29,7 @@ def test_gateway_that_is_short_of_descriptors_serves_those_it_admits(
     cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=0)
     url = ingest_film(cluster, make_film(bitrate_mbit=0.2))
     client = HlsClient(cluster, url)
-    resource.prlimit(cluster.get_process_id("gateway-0"), resource.RLIMIT_NOFILE, (160, 160))
+    resource.prlimit(cluster.get_status()["gateways"][0]["pid"], resource.RLIMIT_NOFILE, (160, 160))
     wait_until(lambda: list_gateways(cluster)[0]["limiting_resource"] == "descriptors", "the gateway has its limit")
     assert "descriptors" in start_until_refused(cluster, url)
     assert b"mdat" in client.fetch_body("0/0/3.m4s")
@@ -55,6 +56,16 @@ def test_gateways_reserve_for_the_loss_of_one(start_cluster: StartCluster, make_
     for client in clients:
         client.base_url = client.base_url.replace(first_url, second_url)
         assert b"mdat" in client.fetch_body("0/0/0.m4s")
+
+
+def test_url_limit_holds_for_all_gateways_together(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 2}, group_size=3, spares=0, gateways=2)
+    url = ingest_film(cluster, make_film())
+    urls = [url.replace(cluster.gateway_url, gateway_url) for gateway_url in cluster.gateway_urls]
+    clients = [HlsClient(cluster, gateway_url) for gateway_url in urls]
+    assert [cluster.request("GET", gateway_url, role=None).status for gateway_url in urls] == [503, 503]
+    clients[0].report_position(0, "stopped")
+    assert cluster.request("GET", urls[1], role=None).status == 200
 
 
 @pytest.mark.parametrize("stock_share, loader_share, expected_count", [(0, 0, 0), (1, 0, 7), (0.5, 0.5, 4), (0, 1, 2)])

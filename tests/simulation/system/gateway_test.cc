@@ -80,6 +80,20 @@ TEST_F(GatewayTest, AColdGatewayServesAndStoresPositionsWithoutHeadends) {
   EXPECT_EQ(LookUpStream(claims).state(), "stopped");
 }
 
+TEST_F(GatewayTest, APlaybackThatStartsStraightAfterAPowerLossWithADeadNodeGetsEverySegment) {
+  for (SimulatedServer* server : cluster_.ListServers("")) server->CutPower();
+  SimulatedServer& dead_node = GetNode(4);
+  for (SimulatedServer* server : cluster_.ListServers("")) {
+    if (server != &dead_node) server->Start();
+  }
+  auto claims = StartPlayback(gateway_, "film");
+  for (int attempt = 0; !claims && attempt < 100; ++attempt, world_.RunFor(100ms))
+    claims = StartPlayback(gateway_, "film");
+  ASSERT_TRUE(claims) << claims.error().message;
+  for (UnitIndex segment = 0; segment < 16; ++segment)
+    EXPECT_TRUE(FetchSegment(segment % 2 == 0 ? gateway_ : other_gateway_, *claims, segment));
+}
+
 TEST_F(GatewayTest, ARevocationHoldsAtOnceInTheCacheAndWaitsForNoLease) {
   const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
   ASSERT_TRUE(FetchSegment(gateway_, claims, 0));
