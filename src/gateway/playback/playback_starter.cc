@@ -17,6 +17,18 @@ constexpr Duration kPlaybackGracePeriod = 12h;
 // Stands for the duration of a deleted title.
 constexpr Duration kMaxTitleDuration = 56h;
 
+// With tracks, a playback reserves the rendition's video and the title's largest audio, as it does at the head-end.
+double GetReservedBitrate(const proto::TitleInfo& title, const proto::RenditionInfo& rendition) {
+  if (rendition.export_tracks().empty()) return GetMeanBitrate(rendition);
+  const uint32_t main_track = rendition.export_tracks(0);
+  double audio_bits_per_second = 0;
+  for (const uint32_t track : ListTracks(title, GetCurrentRevision(title), proto::TrackInfo::AUDIO)) {
+    if (track == main_track) return GetMeanBitrate(rendition);  // It has no video.
+    audio_bits_per_second = std::max(audio_bits_per_second, GetMeanBitrate(GetStorageInfo(title, track)));
+  }
+  return GetMeanBitrate(GetStorageInfo(title, main_track)) + audio_bits_per_second;
+}
+
 }  // namespace
 
 void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartOptions options,
@@ -125,7 +137,7 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
 void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Claimant claimant) {
   Ladder ladder;
   for (const proto::RenditionInfo& rendition : start->title.renditions()) {
-    ladder.emplace(GetMeanBitrate(rendition), ladder.size());
+    ladder.emplace(GetReservedBitrate(start->title, rendition), ladder.size());
   }
   // OpenPlayback reserves the renditions of a deleted title.
   const Retryable<RenditionIndex> rendition =

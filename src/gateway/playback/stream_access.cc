@@ -46,6 +46,7 @@ StreamAccess::StreamAccess(const PlaybackContext& context, const proto::Playback
     : context_(context), claims_(claims), waiter_(waiter) {}
 
 void StreamAccess::AdoptGrant(const StreamGrant& grant) {
+  is_ticket_for_stop_ = false;
   if (lease_ && lease_->ticket() == grant.ticket && !lease_->refusal())
     return lease_->group()->AddAddresses(grant.group);
   OpenLease(grant.ticket, grant.group);
@@ -101,7 +102,11 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
   TimePoint renewal_time = start_time;
   std::shared_ptr<Renewal> renewal;
   Error cause{ErrorCode::kUnavailable, "too few nodes of the stream's group answer"};
-  while (!lease_ || !is_sufficient(*lease_)) {
+  // Such a ticket has no capacity, and the nodes reject it only once they have the final report.
+  const auto is_for_stop_only = [&] {
+    return is_ticket_for_stop_ && need.restart != Restart::kForStop && !lease_->refusal();
+  };
+  while (!lease_ || is_for_stop_only() || !is_sufficient(*lease_)) {
     if (lease_ && HasRefusal(*lease_, ErrorCode::kPermissionDenied)) co_return std::unexpected(*lease_->refusal());
     if (scope.start_time < stop_time_ && need.restart != Restart::kForStop) need.restart = Restart::kNever;
     if (renewal && renewal->is_done) {
@@ -120,7 +125,8 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
       renewal.reset();
     }
     // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
-    const bool needs_headend = !lease_ || lease_->refusal() || loop.Now() >= start_time + kLeaseTimeout;
+    const bool needs_headend =
+        !lease_ || lease_->refusal() || is_for_stop_only() || loop.Now() >= start_time + kLeaseTimeout;
     if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) renewal = StartRenewal(need);
     const Result<> woken = co_await waiter_.Wait(scope, cause.message);
     if (!woken && cause.code == ErrorCode::kResourceExhausted) co_return std::unexpected(cause);
@@ -146,6 +152,7 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
                        if (!awaited) return;
                        awaited->is_done = true;
                        admission ? AdoptGrant(*admission) : void(awaited->error = admission.error());
+                       if (admission) is_ticket_for_stop_ = awaited->need.restart == Restart::kForStop;
                        waiter_.NotifyAll();
                      }));
   return renewal;

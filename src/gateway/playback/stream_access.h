@@ -76,6 +76,7 @@ class StreamAccess {
   const proto::PlaybackClaims& claims_;
   RequestWaiter& waiter_;
   proto::Ticket ticket_;
+  bool is_ticket_for_stop_ = false;  // See Restart::kForStop.
   std::shared_ptr<StreamLease> lease_;
   std::shared_ptr<PlaybackMedia> media_;
   TimePoint hold_end_time_;

@@ -79,6 +79,9 @@ def test_gateway_that_was_paused_through_a_revocation_serves_nothing(
     stream_id, url = client.report_position(0), urlsplit(client.base_url)
     cluster.signal_process("gateway-0", signal.SIGSTOP)
     try:
+        # A signal is asynchronous, and a thread that still runs may answer before the revocation.
+        threads = list(Path(f"/proc/{cluster.get_process_id('gateway-0')}/task").iterdir())
+        wait_until(lambda: all("(stopped)" in (path / "status").read_text() for path in threads), "the gateway stops")
         connection = socket.create_connection((url.hostname, url.port or 0))
         connection.sendall(f"GET {url.path}0/0/0.m4s HTTP/1.1\r\nhost: gateway\r\n\r\n".encode())
         assert cluster.request("DELETE", f"/v1/streams/{stream_id}").status == 200

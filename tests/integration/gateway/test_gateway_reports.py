@@ -106,6 +106,19 @@ def test_full_gateway_stores_a_stopped_report(start_cluster: StartCluster, make_
     assert get_position_s(cluster, stream_id) == 8
 
 
+@pytest.mark.parametrize("stop_count", [1, 2, 3])
+def test_report_after_repeated_stops_restarts_the_stream(
+    start_cluster: StartCluster, make_film: MakeFilm, stop_count: int
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    ingest_film(cluster, make_film())
+    client = HlsClient(cluster, issue_url(cluster, "film", "--account", "viewer"))
+    for index in range(stop_count):
+        client.report_position(2.5 * index, "stopped")
+    stream_id = client.report_position(4.5)
+    assert look_up_stream(cluster, stream_id)["state"] == "playing"
+
+
 def test_gateway_with_a_full_link_stores_reports(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster({"gateway.link_mbit": 2}, group_size=3, spares=0)
     url = ingest_film(cluster, make_film())
