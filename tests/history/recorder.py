@@ -1070,7 +1070,11 @@ class Checker:
             stream.units.add(unit)
 
     def check_stream_info(self, event, stream, info):
-        self.check_position("POS-1 " + event["operation"], event, stream, info["position_s"])
+        if info["is_stale"]:
+            has_faults = bool(self.list_faults(event["start"], event["end"]))
+            self.check_condition("POS-1 stale only during a fault", has_faults, event, info["stream_id"])
+        else:
+            self.check_position("POS-1 " + event["operation"], event, stream, info["position_s"])
         if stream.revocation_time is not None:
             self.check_condition("API-2 revocation stays", info["state"] == "revoked", event, info["stream_id"])
         elif not stream.may_be_revoked:

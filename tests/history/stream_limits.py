@@ -251,7 +251,9 @@ class LimitChecker:
     def check_positions(self, event):
         """Each title lists its latest viewer's stream, or that of a later start that may have been used."""
         listed_ids = {stream["title"]: stream["stream_id"] for stream in event["streams"]}
-        for title in {start.title for start in self.starts if start.has_media}:
+        # Without its group, it is unknown whether a stream's latest grant was used.
+        stale_titles = {stream["title"] for stream in event["streams"] if stream["is_stale"]}
+        for title in {start.title for start in self.starts if start.has_media} - stale_titles:
             starts = [start for start in self.starts if start.title == title]
             last_index = max(index for index, start in enumerate(starts) if start.has_media)
             expected_ids = {start.stream_id for start in starts[last_index:]}

@@ -18,6 +18,10 @@ uint64_t GetRequestLink(const Operation& operation) {
 
 }  // namespace
 
+Task<> StreamLocator::ConfirmHolder(const proto::StreamRecord& record) {
+  return router_.ConfirmGroup(IsKnown(record) ? record.ticket().group() : group_);
+}
+
 bool StreamLocator::IsElsewhere(const proto::StreamRecord& record) const {
   return IsKnown(record) && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_;
 }
@@ -68,7 +72,7 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   LocatedStream stream{.record = *stored};
   proto::StreamRecord& record = stream.record;
   record.clear_may_be_stale();
-  Result<> confirmed = co_await router_.ConfirmGroup(IsKnown(record) ? record.ticket().group() : group_);
+  Result<> confirmed = co_await ConfirmHolder(record);
   if (!confirmed) co_return ForwardError(confirmed);
   stream.is_elsewhere = IsElsewhere(record) && IsHolderAvailable(record);
   const bool is_limit_check = operation.look_up().limit_ballot() != 0 && HasReservation(record, group_);
@@ -81,7 +85,7 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   stream.revocations.AddRecord(operation.reconcile());
   if (GetStreamId(copy->record) == id) MergeStreamRecord(copy->record, record);
   if (!IsKnown(record) && operation.has_admit()) co_return stream;
-  confirmed = co_await router_.ConfirmGroup(IsKnown(record) ? record.ticket().group() : group_);
+  confirmed = co_await ConfirmHolder(record);
   if (!confirmed) co_return ForwardError(confirmed);
   const bool is_final = IsKnown(copy->record) && !copy->record.is_pointer() &&
                         copy->record.ticket().resume_epoch() == record.ticket().resume_epoch();

@@ -34,6 +34,8 @@ class StreamLocator {
   Task<> YieldStream(proto::StreamRecord record);
 
  private:
+  // The next two require it.
+  Task<> ConfirmHolder(const proto::StreamRecord& record);
   [[nodiscard]] bool IsElsewhere(const proto::StreamRecord& record) const;
   [[nodiscard]] bool IsHolderAvailable(const proto::StreamRecord& record) const;
   // `record` is this group's.
