@@ -17,8 +17,8 @@ std::set<ReplicaId> ListDamagedReplicas(const CatalogContext& context, const Gro
 
 }  // namespace
 
-std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& context,
-                                                      const ReplicaPredicate& is_intact) {
+std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& context) {
+  const ReplicaPredicate is_intact = context.GetIntactPredicate();
   std::set<const proto::TitleRecord*> titles = context.store.index().incomplete_titles();
   const auto add_if_damaged = [&](const proto::TitleRecord* title) {
     if (title != nullptr && !titles.contains(title) && IsTitleDamaged(*title, is_intact)) titles.insert(title);
@@ -28,11 +28,19 @@ std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& cont
     if (group.IsReadable()) {
       for (const ReplicaId id : ListDamagedReplicas(context, group)) add_if_damaged(context.store.FindByReplica(id));
     } else {
-      std::ranges::for_each(context.store.index().GetGroupContents(index).replicas | std::views::values,
+      std::ranges::for_each(context.store.index().GetGroupContents(index).titles_by_sequence | std::views::values,
                             add_if_damaged);
     }
   }
   return titles;
+}
+
+size_t CountTitlesInUnreadableGroups(const CatalogContext& context) {
+  size_t title_count = 0;
+  for (const auto& [index, group] : context.cluster.GetGroups()) {
+    if (!group.IsReadable()) title_count += context.store.index().GetGroupContents(index).titles_by_sequence.size();
+  }
+  return title_count;
 }
 
 DamageSummary SummarizeDamage(const CatalogContext& context) {
@@ -45,9 +53,11 @@ DamageSummary SummarizeDamage(const CatalogContext& context) {
       if (may_serve) ++summary.replica_counts[index];
     }
   }
-  for (const proto::TitleRecord* title : FindDamagedTitles(context, context.GetIntactPredicate())) {
-    summary.title_names.insert(title->name());
-  }
+  summary.list_title_names = [&context] {
+    std::set<std::string> names;
+    for (const proto::TitleRecord* title : FindDamagedTitles(context)) names.insert(title->name());
+    return names;
+  };
   return summary;
 }
 

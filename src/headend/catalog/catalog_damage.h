@@ -5,9 +5,10 @@
 
 namespace stripecast {
 
-// Returns the titles with a rendition of which no serving replica satisfies `is_intact`. The predicate may reject only
-// replicas that are damaged or in an unreadable group, so that the cost does not depend on the number of other titles.
-std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& context, const ReplicaPredicate& is_intact);
+// Returns the titles with a part that has no intact replica. It examines only those with a damaged replica or in an
+// unreadable group.
+std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& context);
+size_t CountTitlesInUnreadableGroups(const CatalogContext& context);
 
 // Uses the nodes' reports as well as the catalog's records, which do not change while etcd is down.
 DamageSummary SummarizeDamage(const CatalogContext& context);

@@ -168,9 +168,11 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   const CatalogIndex& index = context.store.index();
   proto::CatalogSummary summary;
   summary.set_title_count(index.totals().title_count);
-  summary.set_damaged_title_count(FindDamagedTitles(context, context.GetIntactPredicate()).size());
-  const size_t lost_count = FindDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged)).size();
-  summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
+  const std::set<const proto::TitleRecord*> damaged_titles = FindDamagedTitles(context);
+  summary.set_damaged_title_count(damaged_titles.size());
+  summary.set_unavailable_title_count(std::ranges::count_if(damaged_titles, [](const proto::TitleRecord* title) {
+    return !IsTitleDamaged(*title, std::not_fn(&proto::ReplicaRecord::is_damaged));
+  }));
   summary.set_title_bytes(index.totals().data_bytes);
   summary.set_is_rebalancing(IsRebalancing(context.store.state().stamp()));
   MovePlan plan = PlanMoves(GetGroupSpaces(context.cluster.GetGroups(), index), index, /*is_rebalancing=*/false,

@@ -19,6 +19,8 @@ namespace {
 
 constexpr Duration kWorkInterval = 100ms;
 constexpr Duration kMonitoringInterval = 1s;
+// Keeps counting the damaged titles below a few percent of the event loop's time, also if all groups look unreadable.
+constexpr Duration kGaugeDelayPerTitle = 100us;
 
 class CatalogServiceImpl final : public CatalogService {
  public:
@@ -63,6 +65,12 @@ class CatalogServiceImpl final : public CatalogService {
       MigrateRecords(context_);
       orphan_collector_.CollectOrphans();
     }
+    if (context_.loop.Now() >= next_gauge_time_) UpdateGauges();
+  }
+
+  void UpdateGauges() {
+    next_gauge_time_ =
+        context_.loop.Now() + (kGaugeDelayPerTitle * static_cast<int64_t>(CountTitlesInUnreadableGroups(context_)));
     const proto::CatalogSummary summary = SummarizeCatalog(context_);
     SetGauge("catalog_titles", "Published titles.", summary.title_count());
     SetGauge("catalog_damaged_titles", "Titles with a track or rendition that has no intact replica.",
@@ -90,6 +98,7 @@ class CatalogServiceImpl final : public CatalogService {
   IngestRoutes ingest_routes_{context_, detector_, marker_sender_};
   PreparationRoutes preparation_routes_;
   bool is_confirming_ = false;
+  TimePoint next_gauge_time_;
   std::unique_ptr<Timer> work_timer_ = context_.loop.CreateTimer([this] { StartDueWork(); });
   std::unique_ptr<Timer> monitoring_timer_ = context_.loop.CreateTimer([this] { MonitorCatalog(); });
 };

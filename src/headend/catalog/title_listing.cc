@@ -29,7 +29,7 @@ Page TakePage(std::ranges::range auto&& names, size_t limit) {
 
 Page ListDamagedNames(const CatalogContext& context, const std::string& after, bool is_prepared_only, size_t limit) {
   std::set<std::string_view> names;
-  for (const proto::TitleRecord* title : FindDamagedTitles(context, context.GetIntactPredicate())) {
+  for (const proto::TitleRecord* title : FindDamagedTitles(context)) {
     if (title->name() > after && (!is_prepared_only || IsPrepared(*title))) names.insert(title->name());
   }
   return TakePage(names, limit);

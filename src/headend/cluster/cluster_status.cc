@@ -234,9 +234,10 @@ Json MakeClusterStatus(const ClusterState& state, const ViewPublisher& view, con
         DescribeNode(entry, report != nullptr ? *report : proto::NodeReport::default_instance(), wall_time));
   }
   const DamageSummary damage = view.SummarizeDamage();
-  status["damaged_title_count"] = damage.title_names.size();
+  const std::set<std::string> damaged_names = damage.list_title_names();
+  status["damaged_title_count"] = damaged_names.size();
   status["damaged_titles"] = Json::array();
-  for (const std::string& name : damage.title_names | std::views::take(kMaxDamagedTitleCount)) {
+  for (const std::string& name : damaged_names | std::views::take(kMaxDamagedTitleCount)) {
     status["damaged_titles"].push_back(name);
   }
   for (const auto& [index, group] : view.GetGroups()) status["groups"].push_back(DescribeGroup(group, damage));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -16,7 +17,9 @@ struct DamageSummary {
   }
 
   std::map<GroupIndex, size_t> replica_counts;  // Of the serving replicas that have a lost piece.
-  std::set<std::string> title_names;            // Of the titles with a rendition that has no intact replica.
+  // Of the titles with a part that has no intact replica. It examines every title of each unreadable group, and all
+  // groups look so to an overloaded head-end, so no periodic task may call it.
+  std::function<std::set<std::string>()> list_title_names = [] { return std::set<std::string>(); };
 };
 
 }  // namespace stripecast
