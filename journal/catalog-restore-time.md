@@ -35,6 +35,38 @@ Changes 1, 2 and 4 were measured only together. Not sending the markers again at
 | Loopback traffic of the idle cluster | 220 Mbit/s | 22 Mbit/s |
 | Restore | Not rerun; an earlier run on three cores did not finish | 35 s; 29 s without changes 3 and 5 |
 
-**Open.** In the minute after that restore of 35 s, 56 of 600 lookups and all 12 ingests failed, and owners changed 105 times. A whole CI run had started on the same cores, at a load average of
-over 70. The run of 29 s, without that load, had no failed lookup and no such change. It was not repeated, so the load is a likely cause and no proven one. A second suspect is the scan of 1,024 titles, which is
-reached only while a node looks dead. At about 1,000 titles a second, 100,000 would take 100 s; that size was not run.
+In the minute after that restore of 35 s, 56 of 600 lookups and all 12 ingests failed, and owners changed 105 times. A whole CI run had started on the same cores, at a load average of
+over 70. The run of 29 s, without that load, had no failed lookup and no such change.
+
+## Why owners changed
+
+I stopped all stand-ins for 12 s just after a restore, which is how the nodes look to a starved head-end. With 15,000 titles of seven tracks in 14 groups, on three cores, one run each:
+
+| Version | Cores of three head-ends while the nodes were silent | Changes of owner |
+|---|---|---|
+| Before | 1.31 to 1.36 | 10 |
+| The marker scan is bounded over all groups, not for each | 1.06 to 1.16 | 14 |
+| And the damaged titles are not listed in each control round | 0.35 to 0.41 | 15 |
+
+**Wrong guess:** that the marker scan was the cause. It was a sixth. Most went to listing every title of the unreadable groups four times a second, for metrics, of which two did not use the list. That
+grows with the catalog: about 0.9 cores for each head-end at 30,000 titles (derived). So a head-end that was late with its polls gave itself enough work to stay late. The gauge is now computed less often the more titles it examines.
+
+The changes of owner that remain are by design: when the nodes answer again, a head-end that reaches a group takes it from an owner that has reported it unreachable. I did not reproduce the
+run with 105 itself; an attempt with busy loops failed during its setup.
+
+A third cause needed no load. The first head-end to hear a group's nodes adopted it, and the others then took their shares: 6 changes in 13 groups, and some groups were read twice or thrice. An adoption now keeps a live owner, and no rebalance
+runs while groups are missing.
+
+## 100,000 titles as tracks
+
+`python3 -m tools.benchmark.large_catalog /dev/shm` wipes etcd under three running head-ends. Each title has six video tracks and one audio track. A transaction now creates 126 records instead of 63, and the
+discarded catalog is freed in slices; neither was measured by itself. All runs shared a host with a load average of 50 to 120.
+
+| Titles, stand-in groups, cores | Restore | Head-end CPU time for each title | Changes of owner |
+|---|---|---|---|
+| 10,000, 12, three; before these changes | 11.5 s | 0.66 ms | 6 |
+| 15,000, 14, three; three runs | 10.4, 16.8 and 14.5 s | 0.49 to 0.57 ms | 0 |
+| 100,000, 124, all 32; one run, before the two bounds above | 82.6 s | 0.88 ms | 0 |
+
+After the last, every title was equal, and none of 344 lookups and 17 ingests failed; the slowest lookup took 1.3 s. Sending the markers again took over three minutes. etcd had 402 MiB after the restore and 678 MiB a minute later, and a head-end 980 MiB.
+Publishing the titles took 503 s. In one of the runs with 15,000, 313 attempts to publish failed and were repeated, while tests shared its cores.

@@ -278,14 +278,14 @@ def truncate_inside_marker(path, marker_index):
         if TITLE.encode() in content[offset:end_offset]:
             midpoints.append((offset + end_offset) // 2)
         offset = end_offset
-    assert len(midpoints) == 2, f"{path} has {len(midpoints)} markers"
+    assert len(midpoints) == 3, f"{path} has {len(midpoints)} markers"
     path.write_bytes(content[: midpoints[marker_index]])
 
 
 @pytest.mark.isolated
 def test_etcd_recovery_lists_no_incomplete_title(start_cluster):
     """All servers and the client are killed before the response to the publish arrives. To model torn writes, each
-    node's markers.log is truncated inside the second rendition's commit marker. Then etcd is wiped.
+    node's markers.log is truncated inside the commit marker of the last of three tracks. Then etcd is wiped.
     Expected: the title is not listed, or both renditions can be exported.
     """
     cluster = start_cluster(group_size=3, spares=0, gateways=0)
@@ -297,7 +297,7 @@ def test_etcd_recovery_lists_no_incomplete_title(start_cluster):
     ingest.kill()
     cluster.kill_processes("headend-0", "etcd-0", *nodes)
     for name in nodes:
-        truncate_inside_marker(cluster.directory / "data" / name / "markers.log", 1)
+        truncate_inside_marker(cluster.directory / "data" / name / "markers.log", 2)
     shutil.rmtree(cluster.directory / "data/etcd-0")
     cluster.start_processes("etcd-0", "headend-0", *nodes)
     wait_for_redundancy(cluster, 1)

@@ -50,7 +50,7 @@ def test_title_is_prepared_in_degraded_groups_and_released(start_cluster: StartC
     cluster = start_cluster(settings, groups=2, group_size=4, spares=0, headends=2, gateways=0, link_mbit=40)
     film = make_film(duration_s=60)
     cluster.run("ingest", film, make_film(duration_s=60, bitrate_mbit=0.4), "--title", "film")
-    source_group = list_replicas(cluster, "film")[0]["group"]
+    content, source_group = cluster.export_title("film"), list_replicas(cluster, "film")[0]["group"]
     for group in range(2):
         cluster.kill_node(group, 1 + group)
     wait_until(
@@ -62,8 +62,10 @@ def test_title_is_prepared_in_degraded_groups_and_released(start_cluster: StartC
     assert cluster.run_json("titles", "prepare", "film", "--viewers", 5)["groups"] == [source_group]
     assert cluster.run_json("titles", "prepare", "film", "--viewers", 120)["groups"] == [0, 1]
     assert "do not fit" in cluster.run("titles", "prepare", "film", "--viewers", 1000, check=False).stderr
-    levels = sorted((replica["rendition"], replica["mirror_level"]) for replica in list_replicas(cluster, "film"))
-    assert levels == [(0, 2), (0, 2), (1, 0), (1, 0)]  # The low rendition costs less without layers.
+    track_count = len(cluster.run_json("tracks", "list", "film"))
+    levels = sorted((replica["track"], replica["mirror_level"]) for replica in list_replicas(cluster, "film"))
+    # The other tracks cost less than the high video even without layers.
+    assert levels == [(track, 2 if track == 0 else 0) for track in range(track_count) for _ in range(2)]
     assert cluster.list_title_names("--prepared") == ["film"]
     backend = Backend(cluster)
     for stream_id in admit_streams(backend, "film", 120):  # Three links of 40 Mbit/s cannot carry them.
@@ -71,11 +73,11 @@ def test_title_is_prepared_in_degraded_groups_and_released(start_cluster: StartC
 
     cluster.up()
     wait_until(lambda: cluster.run("verify", check=False).returncode == 0, "the restarted nodes have their shares")
-    assert count_replicas_by_group(cluster) == [2, 2]
+    assert count_replicas_by_group(cluster) == [track_count] * 2
     cluster.run("titles", "release", "film")
     assert cluster.list_title_names("--prepared") == []
-    wait_until(lambda: sum(count_replicas_by_group(cluster)) == 2, "the copies are reclaimed")
-    assert cluster.export_title("film") == film.read_bytes()
+    wait_until(lambda: sum(count_replicas_by_group(cluster)) == track_count, "the copies are reclaimed")
+    assert cluster.export_title("film") == content
 
 
 def test_mirror_layers_follow_demand_and_stay_while_pinned(start_cluster: StartCluster, make_film: MakeFilm) -> None:

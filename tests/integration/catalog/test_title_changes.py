@@ -180,31 +180,33 @@ def test_title_changes_keep_subtitles_of_concurrent_ingest(start_cluster):
 
 
 def get_replicas(cluster):
-    locations = cluster.call_api("GET", "/v1/titles/film")[1]["replicas"]
-    return {location["replica"]["rendition"]: location["replica"] for location in locations}
+    """Returns the replica of each rendition's video track."""
+    location = cluster.call_api("GET", "/v1/titles/film")[1]
+    replicas = {entry["replica"]["track"]: entry["replica"] for entry in location["replicas"]}
+    return [replicas[rendition["export_tracks"][0]] for rendition in location["title"]["renditions"]]
 
 
 def test_title_changes_keep_layers_beside_damaged_rendition(start_cluster):
-    """A title with two renditions is prepared, which gives both all mirror layers. One node of eight is down for a
-    while, and `verify` finds corrupt pieces of rendition 1 on another. `reclaim_delay_s` is 1.
-    Expected: the intact rendition 0 keeps its mirror level.
+    """A title with two renditions is prepared, which gives the high one mirror layers. One node of eight is down for a
+    while, and `verify` finds corrupt pieces of rendition 0 on another. `reclaim_delay_s` is 1.
+    Expected: the intact rendition 1 keeps its mirror level.
     """
     cluster = start_cluster({"headend.catalog.reclaim_delay_s": 1}, spares=0, gateways=0)
     ingest_two_renditions(cluster, "film", 30)
     print(cluster.attempt("titles", "prepare", "film", "--viewers", 100000).stderr.strip())
     replicas = get_replicas(cluster)
-    level = replicas[0]["mirror_level"]
+    level = replicas[1]["mirror_level"]
     assert level > 0, f"replicas={replicas}"
     names = list_group_nodes(cluster, 0)
     cluster.kill_processes(names[0])
-    [path] = (cluster.directory / "data" / names[1]).glob(f"replicas/*-{replicas[1]['replica_id']}.layer0")
+    [path] = (cluster.directory / "data" / names[1]).glob(f"replicas/*-{replicas[0]['replica_id']}.layer0")
     with open(path, "r+b") as layer_file:
         layer_file.write(bytes(path.stat().st_size))
     time.sleep(2)
     result = cluster.attempt("verify", "film")
     print(result.stdout, result.stderr)
-    poll_until(lambda: get_replicas(cluster)[0]["mirror_level"] < level, 10)
-    final_level = get_replicas(cluster)[0]["mirror_level"]
+    poll_until(lambda: get_replicas(cluster)[1]["mirror_level"] < level, 10)
+    final_level = get_replicas(cluster)[1]["mirror_level"]
     print(cluster.call_api("GET", "/v1/titles/film/preparation"))
     assert final_level == level, f"mirror_level={final_level}"
 
