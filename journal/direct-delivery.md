@@ -113,6 +113,11 @@ Three alternate rounds on an otherwise quiet host, at `90893ff6`, gave nginx 3.8
 interleaved titles in scenarios, and none of the three changes above. **Stripecast has not reached nginx's figure in any run.** It has more wakeups, which stolen time makes expensive. The next candidates are the two thread changes of each report
 in the gateway, its fan-out to all nodes, and the two TLS handshakes of each player with each node.
 
+### Capacity
+
+`direct_capacity.json` ran once, with TLS and tracks, while other work kept the host at 31 of 32 busy cores. **It fails:** `system_link_efficiency` is 0.405 against 0.66, and starts wait 1.9 s at p99. Of 7,000 viewers, 3,743 played, without a stall,
+through the three kills and the seek burst. Every refusal named `cpu`, so the run says nothing about the links' limit, and needs an idle host. Nodes used 5.2 cores, gateways 1.5 and head-ends 1.1; the last two include about 370 refusals a second.
+
 ### Crowds
 
 `direct_premiere.json` has 700 loaders arrive for one title within 30 s, with a dead node, and half of them skip ahead together. It passed twice without a stall, with 514 and 476 viewers; the second run shared its three cores. It also passed without the header of the start delay (494 viewers),
@@ -120,6 +125,7 @@ because admission already spaces the starts and a common skip keeps that spacing
 
 ## What remains
 
+- Both goals for speed: nginx's CPU figure, and a `system_link_efficiency` of 0.66.
 - A gateway that resumes a library viewer's stream keeps its reservation, although that assumed prefix XOR. A loader's resume is priced again.
 - A node cannot probe an HTTP client. If eight connections stall while it has no other viewer, it takes itself for partitioned for 3 s.
 - TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
