@@ -60,7 +60,37 @@ record is none, since it can stem from a report that reached only one node.
 
 ## Measurements
 
-RESULTS
+`python3 -m tools.benchmark.accounts` signs a URL, starts a stream with `max_streams` and lists ten positions, which is one operation. Each row is one
+run of 10 s at 30 operations a second, with 8,000 accounts for each group, two head-ends, and everything on three cores of an overloaded host. Only the packets
+carry over to other machines; at this rate, nearly every request wakes an idle process. The operations' costs exclude the idle rate.
+
+| Groups | Phase | Packets for each | Head-ends, ms of CPU | Nodes, ms | All packets a second | p99 of a start, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| 6 | Healthy | 488 | 4.0 | 11.3 | 23,100 | 69 | 0 |
+| 18 | Healthy | 508 | 3.5 | 9.8 | 36,600 | 98 | 0 |
+| 6 | A group down | 1,102 | 17.6 | 28.4 | 35,700 | 128 | 0 |
+| 18 | A group down | 749 | 9.0 | 15.1 | 41,800 | 107 | 0 |
+| 6 | A head-end killed | 525 | 4.0 | 15.0 | 23,700 | 51 | 0 |
+| 18 | A head-end killed | 585 | 3.6 | 10.8 | 38,300 | 61 | 0 |
+
+After a fault, the last two columns count from 5 s on, and omit the starts of titles that only the lost group has. The retries of those add the packets.
+
+**The target of 5,000 a second at 125 groups is not measured.** Both larger runs failed, on 32 cores with a load average of about 120. At 125 groups, a stand-in
+missed a timeout while the titles were published. At 6 groups and 1,000 a second, 280 a second completed and the rest timed out: retries and hedges add load, and nothing sheds it.
+
+An operation is about 113 requests to nodes, of which 96 are six rounds to 16 nodes of the shard: signing, the URL check, the read before the reservation, the
+registration, the list and its revocations. At the CPU times above, 5,000 a second would need about 70 cores in the cluster. Not yet tried, in the order of their expected gain:
+
+1. Batch the requests to one group, as `PositionQuorum` does. That helps small clusters most.
+2. A synced write is on six nodes of eight, so three current ones suffice for a read, once imports wait for six too. That halves five of the rounds.
+3. Skip the read before the reservation for a start whose URL was just checked, and return the links' revocations with the list.
+
+| Check | Result |
+|---|---|
+| `stripecast-simulate --shards` with a quorum of one holder | 6 of 6 seeds fail |
+| The same with a move that ends before its copies | 9 of 9 fail |
+| History recorder, seed 701, three groups of five, 240 s | No violation in 199,359 checks |
+| Seed 702, four groups of four, 300 s | 28 of 284,565. 21 were entries with `is_stale`, which the checker did not know yet. In 7, a gateway had acknowledged a playing report with the ticket of a stop, so the stream stayed stopped |
 
 ## Moving a playing stream (not built)
 
