@@ -70,3 +70,22 @@ for viewers and background work alike. A batch of small pieces can have bad sect
 The capacity model averages the exact plans over all pairs of slots. The forecast of backlogs adds the rows of two single failures instead: exact rows for the 66 pairs of a group of 12
 would take eleven plans for each unit and five times the memory. The sum has what the forecast exists for, two kept results of one stripe that P's slot sends to a crowd. It lacks the longer chains through Q, which
 the capacity model has.
+
+### Measurements
+
+Link efficiency of two groups of 10+2 at 1 Gbit/s with 200 titles. Each figure is one run, and no viewer stalled in any.
+
+| File | Model | Simulated at 1/27 of the rates | Real, with TLS, on a host with 30 to 31 of 32 cores busy | Bound |
+|---|---|---|---|---|
+| `dual_parity_capacity.json` | 0.627 | 0.586 | 0.534; failed | 0.54 |
+| `dual_parity_one_reserved.json` | 0.784 | 0.725; failed | 0.614; failed | 0.75 |
+
+At the simulated rates, admission charges each stream 6% for its control packets, which is most of the gap to the model. In the real runs other work shared the host, and the admitted viewers varied by 13 to 16%
+with it. Neither file has run on an idle host.
+
+### What the tests found
+
+- A restarted node answered no read until it had copied from all peers but one. That condition was written as `count + 2 >= slots_size()`, and had escaped the search for single-parity assumptions.
+- The catalog refused a title whose parity exceeded its data, which is true of any title of one unit with P and Q.
+- A wrong coefficient fails 20 of 100 seeds. A position quorum of two fails 2 of 300, and only through rebuilds that never end. Write quorums of one and two with unchanged reads failed none of 300: writes go to more nodes
+  than their quorum, and reports rotate, so random faults rarely hide a record. `QuorumPolicyTest` pins the numbers.
