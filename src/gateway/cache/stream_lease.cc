@@ -9,6 +9,8 @@ namespace {
 
 // Updates that nobody awaits share a message.
 constexpr Duration kPositionBatchDelay = 50ms;
+// A hold that adds more is sent at once, since the gateway may die before its next message.
+constexpr Duration kMaxBatchedHoldExtension = 10s;
 
 }  // namespace
 
@@ -58,11 +60,11 @@ uint32_t StreamLease::GetHoldMilliseconds() const {
 }
 
 void StreamLease::HoldStream(TimePoint end_time) {
-  hold_end_time_ = end_time;
+  const Duration extension = end_time - std::max(std::exchange(hold_end_time_, end_time), group_->loop().Now());
   is_served_elsewhere_ = false;
   proto::WatchUpdate update;
   update.set_hold_ms(GetHoldMilliseconds());
-  Broadcast(std::move(update), kGatewayLeaseInterval);
+  Broadcast(std::move(update), extension > kMaxBatchedHoldExtension ? Duration() : kGatewayLeaseInterval);
 }
 
 uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time) {

@@ -27,7 +27,7 @@ def test_playback_keeps_pause_after_gateway_death(start_cluster):
     """reconnect_grace_s is 4 instead of 30. Another playback has loaded the title. The player fetches one segment of
     the low rendition and pauses, and the gateway dies at once. The title is replaced, and the player continues 12 s
     later.
-    Expected (docs/players.md): it keeps its 30 min, and gets its next segment. --delay SECONDS: another delay.
+    Expected (docs/players.md): it keeps its reservation for a minute after its media, and gets its next segment.
     """
     delay_s = 0
     cluster = start_cluster({"headend.admission.reconnect_grace_s": 4}, group_size=3, spares=0)
