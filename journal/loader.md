@@ -76,6 +76,14 @@ In the seek of 4.4 s, the alternate was still suspected from the previous fault,
 
 ## Scenarios
 
+`direct_faults.json` with TLS, on four cores that a busy host shared:
+
+| Titles | Result |
+|---|---|
+| Interleaved, before gateways charged a direct playback 2% | Failed: 85 viewers, no stall |
+| Interleaved | Passed: 479 viewers, no stall, no byte through a gateway, at least 1.22 s of slack |
+| Tracks, on a saturated host | Failed only `viewers_mean`, with 415 of 470; every refusal was for CPU time. No stall, at least 0.96 s of slack |
+
 Files of `scenarios/faults`, with all viewers changed to `http_tuned`, two gateways, and titles as tracks with one audio track. Four ran at once on four cores of a busy host, one run each.
 
 | File | Result |
