@@ -83,6 +83,8 @@ Link efficiency of two groups of 10+2 at 1 Gbit/s with 200 titles. Each figure i
 At the simulated rates, admission charges each stream 6% for its control packets, which is most of the gap to the model. In the real runs other work shared the host, and the admitted viewers varied by 13 to 16%
 with it. Neither file has run on an idle host.
 
+MinIO as 10+2, on twelve links of 50 Mbit/s with two servers killed, played without a stall at 0.264 and 0.295, in one run each. A run at 0.33 gave no report within its 130 s, so its limit is not measured; the model gives 0.37 for 6+2.
+
 ### What the tests found
 
 - A restarted node answered no read until it had copied from all peers but one. That condition was written as `count + 2 >= slots_size()`, and had escaped the search for single-parity assumptions.
