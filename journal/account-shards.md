@@ -91,6 +91,7 @@ registration, the list and its revocations. At the CPU times above, 5,000 a seco
 | The same with a move that ends before its copies | 9 of 9 fail |
 | History recorder, seed 701, three groups of five, 240 s | No violation in 199,359 checks |
 | Seed 702, four groups of four, 300 s | 28 of 284,565. 21 were entries with `is_stale`, which the checker did not know yet. In 7, a gateway had acknowledged a playing report with the ticket of a stop, so the stream stayed stopped |
+| Seed 702 again, after a change of the gateway for that | 2 of that kind remain, each a playing report within a second of a stop, with the cause not found. The checks of titles' bytes failed throughout, also without faults; ingest had just made tracks its default |
 
 ## Moving a playing stream (not built)
 
