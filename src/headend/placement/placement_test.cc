@@ -209,7 +209,7 @@ TEST_F(PlacementTest, TheRemainderOfARepairNeitherRepeatsACopyNorBlocksADrain) {
   title.set_current_version(1);
   proto::TitleInfo& version = *title.add_versions();
   version.set_version(1);
-  for (const uint32_t track : {0, 1, 2}) *version.add_tracks() = MakeTestTrack('a', proto::TrackInfo::AUDIO);
+  for (int index = 0; index < 3; ++index) *version.add_tracks() = MakeTestTrack('a', proto::TrackInfo::AUDIO);
   *version.add_track_revisions()->mutable_tracks() = MakeTestExport('a', {0, 1, 2}).export_tracks();
   const auto add_replica = [&](uint32_t track, uint64_t seed) {
     proto::ReplicaRecord& replica = AddReplica(title, ReplicaId{++last_id}, 0, groups.at(0).config);

@@ -202,7 +202,9 @@ TEST_F(FullGroupGatewayTest, APlayerThatReturnsAfterAPauseOf150SecondsComesBefor
   std::vector<proto::PlaybackClaims> others;
   for (int attempt = 0; attempt < 60; ++attempt, world_.RunFor(500ms)) {
     const auto other = StartPlayback(other_gateway_, "film");
-    if (other) ASSERT_TRUE(Report(other_gateway_, others.emplace_back(*other), 0s, PlayerState::kPaused));
+    if (other) {
+      ASSERT_TRUE(Report(other_gateway_, others.emplace_back(*other), 0s, PlayerState::kPaused));
+    }
   }
   ASSERT_LT(others.size(), 50);
 
@@ -213,7 +215,9 @@ TEST_F(FullGroupGatewayTest, APlayerThatReturnsAfterAPauseOf150SecondsComesBefor
   ASSERT_TRUE(Report(other_gateway_, others.front(), 0s, PlayerState::kStopped));
   // New viewers ask far more often than the gateway does.
   for (; LookUpStream(claims).state() == "stopped" && !segment; world_.RunFor(20ms)) {
-    if (StartPlayback(other_gateway_, "film")) ASSERT_EQ(LookUpStream(claims).state(), "playing");
+    if (StartPlayback(other_gateway_, "film")) {
+      ASSERT_EQ(LookUpStream(claims).state(), "playing");
+    }
   }
   ASSERT_TRUE(world_.RunUntil([&] { return segment.has_value(); }));
   EXPECT_TRUE(*segment);
