@@ -126,7 +126,6 @@ because admission already spaces the starts and a common skip keeps that spacing
 ## What remains
 
 - Both goals for speed: nginx's CPU figure, and a `system_link_efficiency` of 0.66.
-- A gateway that resumes a library viewer's stream keeps its reservation, although that assumed prefix XOR. A loader's resume is priced again.
 - A node cannot probe an HTTP client. If eight connections stall while it has no other viewer, it takes itself for partitioned for 3 s.
 - TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
 - A node is silent while it loads a manifest or defers a request, where a subscription gets notices. A loader's silence timeout must allow for that.

@@ -15,7 +15,7 @@ void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims&
               std::string path) {
   if (call.IsHeadRequest() && !playback.has_reservation()) {
     return playback.InspectMedia(call.GetAbortFlag(), call.ContinueWith([=](PlaybackMedia* media) {
-      const Result<FilePlan> plan = media->files.PlanFile(path, claims.video_timescale());
+      const Result<FilePlan> plan = media->files.PlanFile(path, claims);
       plan ? call.Reply(plan->content_type, {}) : call.Fail(ForwardError(plan));
     }));
   }

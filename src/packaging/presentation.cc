@@ -1,6 +1,7 @@
 #include "packaging/presentation.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -10,11 +11,8 @@
 namespace stripecast {
 namespace {
 
-std::optional<RenditionIndex> FindTrackOfVersion(const Presentation& presentation, const proto::TitleInfo& version,
-                                                 uint32_t index) {
-  if (std::cmp_greater_equal(index, version.tracks_size())) return std::nullopt;
-  const StoredTrackName name{version.tracks(static_cast<int>(index)).track_id()};
-  return presentation.FindTrack(name).transform([](TrackLocation location) { return location.rendition; });
+std::optional<TrackLocation> LocateVersionTrack(const Presentation& presentation, uint32_t index) {
+  return presentation.FindVersionTrack(index).and_then(std::bind_front(&Presentation::FindTrack, &presentation));
 }
 
 // Returns what other encodes of an audio track share.
@@ -61,13 +59,14 @@ TrackLists ListInterleavedTracks(const Presentation& presentation, TrackIndex fi
 TrackLists ListExportedAudio(const Presentation& presentation) {
   auto exports = presentation.exports;
   std::ranges::stable_sort(exports, {}, [&](const auto& tracks) {
-    return tracks.empty() || !tracks[0] ? UINT64_MAX : presentation.renditions[*tracks[0]]->mean_bits_per_second;
+    const auto video = tracks.empty() ? std::nullopt : LocateVersionTrack(presentation, tracks[0]);
+    return video ? presentation.renditions[video->rendition]->mean_bits_per_second : UINT64_MAX;
   });
   TrackLists lists;
   for (const auto& tracks : exports) {
     auto& list = lists.emplace_back();
-    for (const std::optional<RenditionIndex> index : tracks | std::views::drop(1)) {
-      if (index) list.push_back({*index, 0});
+    for (const uint32_t index : tracks | std::views::drop(1)) {
+      if (const auto audio = LocateVersionTrack(presentation, index)) list.push_back(*audio);
     }
   }
   return lists;
@@ -90,11 +89,9 @@ Result<Presentation> Presentation::FromTracks(std::vector<StoredTrack> tracks, c
   }
   if (presentation.ListRenditions().empty())
     return MakeError(ErrorCode::kNotFound, "none of the playback's {} tracks is video", tracks.size());
-  for (const proto::RenditionInfo& info : version.renditions()) {
-    auto& exported_tracks = presentation.exports.emplace_back();
-    for (const uint32_t index : info.export_tracks())
-      exported_tracks.push_back(FindTrackOfVersion(presentation, version, index));
-  }
+  for (const proto::TrackInfo& info : version.tracks()) presentation.version_track_ids.push_back(info.track_id());
+  for (const proto::RenditionInfo& info : version.renditions())
+    presentation.exports.emplace_back(info.export_tracks().begin(), info.export_tracks().end());
   return presentation;
 }
 
@@ -124,10 +121,9 @@ std::optional<TrackLocation> Presentation::FindTrack(const TrackName& name) cons
   return std::nullopt;
 }
 
-std::optional<TrackLocation> Presentation::FindExportedTrack(uint32_t rendition, uint32_t track) const {
-  if (rendition >= exports.size()) return FindTrack(PackagedTrackName{rendition, track});
-  if (track >= exports[rendition].size() || !exports[rendition][track]) return std::nullopt;
-  return TrackLocation{*exports[rendition][track], 0};
+std::optional<TrackName> Presentation::FindVersionTrack(uint32_t index) const {
+  if (index >= version_track_ids.size()) return std::nullopt;
+  return StoredTrackName{version_track_ids[index]};
 }
 
 std::string Presentation::GetTrackDirectory(TrackLocation location) const {

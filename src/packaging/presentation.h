@@ -49,8 +49,8 @@ struct Presentation {
   [[nodiscard]] TrackName GetTrackName(TrackLocation location) const;
   // Finds video and audio, also if a playlist has another packaging version or does not list the track.
   [[nodiscard]] std::optional<TrackLocation> FindTrack(const TrackName& name) const;
-  // Finds the track that URLs name RENDITION/TRACK: one of an interleaved rendition, or of an export.
-  [[nodiscard]] std::optional<TrackLocation> FindExportedTrack(uint32_t rendition, uint32_t track) const;
+  // Returns the name of the track with that index in the version's tracks, whether or not the playback may use it.
+  [[nodiscard]] std::optional<TrackName> FindVersionTrack(uint32_t index) const;
   // Both return a path from the playback's directory, with a trailing slash.
   [[nodiscard]] std::string GetTrackDirectory(TrackLocation location) const;
   [[nodiscard]] std::string GetSubtitleDirectory(size_t index) const;
@@ -72,8 +72,10 @@ struct Presentation {
   // For an interleaved version, by rendition: null for one that is not listed; not all are. Otherwise its listed video
   // and audio tracks.
   std::vector<std::shared_ptr<const Rendition>> renditions;
-  // Both are empty for an interleaved version. An export has the index in `renditions` of each track that is there.
-  std::vector<std::vector<std::optional<RenditionIndex>>> exports;
+  // These three are empty for an interleaved version.
+  std::vector<uint64_t> version_track_ids;
+  // The indexes in `version_track_ids` of each export. They are those of the latest revision, not of the playback's.
+  std::vector<std::vector<uint32_t>> exports;
   std::vector<StoredSubtitles> stored_subtitles;
 };
 

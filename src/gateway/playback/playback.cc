@@ -136,7 +136,7 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     const MediaHandle media = access_.media();
     if (const Result<> checked = CheckSegmentIndexes(media->files.presentation(), token); !checked)
       co_return ForwardError(checked);
-    Result<FilePlan> plan = media->files.PlanFile(path, token.video_timescale());
+    Result<FilePlan> plan = media->files.PlanFile(path, token);
     if (!plan) co_return ForwardError(plan);
     File file{plan->content_type, std::move(plan->body)};
     if (!plan->units) co_return file;

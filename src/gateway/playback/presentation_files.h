@@ -8,6 +8,9 @@
 #include "packaging/presentation.h"
 
 namespace stripecast {
+namespace proto {
+class PlaybackClaims;
+}  // namespace proto
 
 // Consecutive units of what one replica stores.
 struct SourceUnits {
@@ -39,9 +42,9 @@ class PresentationFiles {
 
   [[nodiscard]] const Presentation& presentation() const { return presentation_; }
 
-  // `path` is relative to the playback's directory; see docs/players.md. `video_timescale` is that of PlaybackClaims,
-  // and applies to the paths that name no packaging version. Fails with kNotFound.
-  Result<FilePlan> PlanFile(std::string_view path, uint32_t video_timescale);
+  // `path` is relative to the playback's directory; see docs/players.md. `token` defines the paths that name a track
+  // by number. Fails with kNotFound.
+  Result<FilePlan> PlanFile(std::string_view path, const proto::PlaybackClaims& token);
   // `units` are those of `plan.units`. The units of a stored video or audio track are neither parsed nor copied.
   Result<BufferList> AssembleFile(const FilePlan& plan, BufferList units);
   // Returns the segments of a video or audio track, with the times that the MPD states, or null if there is no such

@@ -50,17 +50,22 @@ std::optional<Segment> FindSegment(std::string_view stem, SegmentNaming naming, 
                                                                                    : std::nullopt;
 }
 
+// `tracks` is a list of PlaybackClaims.
+std::optional<TrackName> FindListedTrack(const Presentation& presentation, std::string_view tracks, uint64_t number) {
+  return number < tracks.size() ? presentation.FindVersionTrack(static_cast<uint8_t>(tracks[number])) : std::nullopt;
+}
+
 // Returns the name of the track at RENDITION/TRACK/.
 std::optional<TrackName> ResolveExportedTrack(const Presentation& presentation, std::string_view rendition_text,
-                                              std::string_view track_text, uint32_t video_timescale) {
+                                              std::string_view track_text, const proto::PlaybackClaims& token) {
   const auto rendition = ParseCanonicalNumber(rendition_text);
   const auto track = ParseCanonicalNumber(track_text);
-  const auto location = rendition && track ? presentation.FindExportedTrack(*rendition, *track) : std::nullopt;
-  if (!location) return std::nullopt;
-  TrackName name = presentation.GetTrackName(*location);
-  if (auto* packaged = std::get_if<PackagedTrackName>(&name); packaged != nullptr && packaged->track == kVideoTrack)
-    packaged->version = video_timescale != 0 ? PackagingVersion::kCommonTimescale : PackagingVersion::kSourceTimescale;
-  return name;
+  if (!rendition || !track) return std::nullopt;
+  if (std::cmp_less(*rendition, token.exported_tracks_size()))
+    return FindListedTrack(presentation, token.exported_tracks(static_cast<int>(*rendition)), *track);
+  const bool is_converted = *track == kVideoTrack && token.video_timescale() != 0;
+  return PackagedTrackName{static_cast<RenditionIndex>(*rendition), static_cast<TrackIndex>(*track),
+                           is_converted ? PackagingVersion::kCommonTimescale : PackagingVersion::kSourceTimescale};
 }
 
 // Returns SIZE_MAX if `name` is not that of a subtitle track.
@@ -71,21 +76,30 @@ size_t FindSubtitleIndex(const Presentation& presentation, const TrackName& name
   return track == tracks.end() ? SIZE_MAX : track - tracks.begin();
 }
 
+// Returns the index of the track at subtitles/TRACK/, or SIZE_MAX.
+size_t ResolveSubtitleTrack(const Presentation& presentation, std::string_view track_text,
+                            const proto::PlaybackClaims& token) {
+  const size_t number = ParseCanonicalNumber(track_text).value_or(SIZE_MAX);
+  if (presentation.stored_subtitles.empty()) return number;
+  const std::optional<TrackName> name = FindListedTrack(presentation, token.subtitle_tracks(), number);
+  return name ? FindSubtitleIndex(presentation, *name) : SIZE_MAX;
+}
+
 }  // namespace
 
-Result<FilePlan> PresentationFiles::PlanFile(std::string_view path, uint32_t video_timescale) {
+Result<FilePlan> PresentationFiles::PlanFile(std::string_view path, const proto::PlaybackClaims& token) {
   if (path == kHlsFileName) return FilePlan{kPlaylistType, GetManifest(path, "")};
   if (path == kDashFileName) return FilePlan{"application/dash+xml", GetManifest(path, "")};
   const std::vector<std::string> parts = absl::StrSplit(absl::string_view(path.data(), path.size()), '/');
   std::optional<FilePlan> plan;
   if (parts.size() == 3 && parts[0] == "subtitles") {
-    plan = PlanSubtitleFile(ParseCanonicalNumber(parts[1]).value_or(SIZE_MAX), parts[2]);
+    plan = PlanSubtitleFile(ResolveSubtitleTrack(presentation_, parts[1], token), parts[2]);
   } else if (parts.size() == 3 && parts[0] == "tracks") {
     const TrackName name = ParseTrackName(parts[1]).value_or(RenditionName());
     plan = PlanTrackFile(name, parts[2], SegmentNaming::kUnitRange);
     if (!plan) plan = PlanSubtitleFile(FindSubtitleIndex(presentation_, name), parts[2]);
   } else if (parts.size() == 3) {
-    const auto name = ResolveExportedTrack(presentation_, parts[0], parts[1], video_timescale);
+    const auto name = ResolveExportedTrack(presentation_, parts[0], parts[1], token);
     if (name) plan = PlanTrackFile(*name, parts[2], SegmentNaming::kNumber);
   }
   if (plan) return std::move(*plan);

@@ -8,7 +8,7 @@
 // a gateway detects that a name has changed its meaning.
 namespace stripecast {
 
-// Sets `segment_indexes`, `duration_s` and `video_timescale` of `claims`.
+// Sets `segment_indexes`, `duration_s`, `video_timescale`, `exported_tracks` and `subtitle_tracks` of `claims`.
 void AddSegmentIndexes(const Presentation& presentation, proto::PlaybackClaims& claims);
 
 // Fails with kNotFound if a rendition of `presentation` may have other segments than the playback was given.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "auth/ticket_renditions.h"
+#include "auth/track_mask.h"
 #include "node/positions/position_replica.h"
 #include "protocol/viewer_state.h"
 
@@ -57,8 +58,12 @@ Result<> CheckUnitTicket(const proto::StreamRecord& record, const proto::Ticket&
   Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
   if (checked || checked.error().code != ErrorCode::kStaleTicket) return checked;
   const std::optional<proto::Ticket> successor = SelectRendition(record.ticket(), ticket.rendition());
-  const bool is_reserved =
-      successor && successor->replica_id() == ticket.replica_id() && HasReservation(record, ticket.group());
+  // A track that the successor lacks may be erased, and the ticket's holder learns that only from a renewal.
+  const auto is_covered = [&](uint32_t track) { return CoversTrack(record.ticket(), track); };
+  const bool is_reserved = successor && successor->replica_id() == ticket.replica_id() &&
+                           HasReservation(record, ticket.group()) &&
+                           (ticket.track_mask() == record.ticket().track_mask() ||
+                            std::ranges::all_of(ListCoveredTracks(ticket), is_covered));
   return is_reserved ? Result<>() : checked;
 }
 
