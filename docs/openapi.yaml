@@ -809,6 +809,8 @@ components:
         version: {type: integer}
         slots: {type: array, items: {$ref: "#/components/schemas/SlotAssignment"}}
         group_id: {type: string}
+        parity_count: {type: integer, description: 0 means 1.}
+        reserved_faults: {type: integer, description: "The faults that admission reserves for; 0 means `parity_count`."}
         is_draining: {type: boolean}
         drain_command: {type: integer, description: The number of the last command that set `is_draining`.}
         file_retention: {type: [object, "null"], description: Only in the final configuration of an abandoned group.}

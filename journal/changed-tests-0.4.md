@@ -56,3 +56,12 @@ It ran the first two tests once, and they passed; the other verdicts come from r
 | `WorkloadTest.NoAccountHasMoreViewersThanItsLimit` | As strict for stopped streams; `test_unstopped_stream_displaces_no_viewer_of_its_account` covers the new argument |
 | `test_tickets.py`, `test_restored_disks.py` | As strict: their helpers moved unchanged to `tests/support` |
 | `gateway_without_certificate_keeps_old_authority.py` | As strict: only its setup changed, which omits a metrics listener that would need a certificate |
+
+## Tests that tracks and direct delivery outdated
+
+| Test | Change |
+|---|---|
+| The three `*_lost_rendition` cases | A rebalance no longer splits a title, so an abandoned group now takes a rendition that `tracks add` gave only to it. The assertions are the same, and the count must now be 1 |
+| `small_http_players.json` | `gateway_byte_share` of at least 0.5 became 0.2 to 0.45, because `http_tuned` fetches from the nodes |
+| `test_partition_of_a_node_from_viewers_also_cuts_off_the_gateways` | It uses `http_default`, for the same reason |
+| `test_no_freeze_or_skip_through_faults` | Seven of twelve cases failed at a load average of 190, with frames frozen for 0.2 to 1.3 s or a start of 5.4 s. They are unchanged, and run in a step of their own |

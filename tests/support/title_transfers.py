@@ -4,7 +4,15 @@ import hashlib
 import json
 import subprocess
 
+from tests.support.api_calls import (
+    fail_nodes,
+    list_group_nodes,
+    list_replica_groups,
+    wait_for_catalog,
+    wait_for_redundancy,
+)
 from tests.support.media_files import generate_film
+from tests.support.polling import wait_until
 
 
 def attempt_ingest(cluster, *arguments):
@@ -37,3 +45,20 @@ def export_sha256(cluster, title, timeout_s=40):
     return (
         f"error: {result.stderr.decode().strip()}" if result.returncode else hashlib.sha256(result.stdout).hexdigest()
     )
+
+
+def lose_added_rendition(cluster):
+    """Saves "film" in both groups, and abandons the only one that has received a second rendition."""
+    ingest_title(cluster, "film", generate_film(cluster, "low.mp4", 20, 0.7), "--as-tracks")
+    cluster.run("titles", "prepare", "film", "--replicas", 2)
+    wait_until(lambda: set(list_replica_groups(cluster, "film")) == {0, 1}, "both groups have the title")
+    surviving_nodes, lost_nodes = list_group_nodes(cluster, 0), list_group_nodes(cluster, 1)
+    fail_nodes(cluster, *surviving_nodes[1:])
+    cluster.run("tracks", "add", "film", generate_film(cluster, "high.mp4", 20, 2))
+    cluster.kill_processes(*lost_nodes)
+    cluster.start_processes(*surviving_nodes[1:])
+    abandonment = ("groups", "abandon", 1, "--accept-data-loss")
+    wait_until(lambda: cluster.attempt(*abandonment).returncode == 0, "group 1 is abandoned", 40, 1)
+    wait_for_redundancy(cluster, 1)
+    wait_for_catalog(cluster)
+    wait_until(lambda: 1 not in (list_replica_groups(cluster, "film") or []), "the group's replicas are removed", 20)

@@ -77,9 +77,9 @@ HolderList ShardTable::ChooseQuorum(const ClusterView& cluster, ShardIndex shard
 
 HolderList ShardTable::ListMoveTargets(GroupIndex source, ShardIndex shard) const {
   const auto& [present, next] = holders_[shard];
-  if (map_.is_rebuilding()) return next;
   HolderList targets;
-  if (std::ranges::count(present, source) == 0) return targets;
+  if (map_.is_rebuilding()) targets = next;
+  if (map_.is_rebuilding() || std::ranges::count(present, source) == 0) return targets;
   // A record is on two of three holders. It stays so if each new holder gets it, but one of two holders answers alone.
   std::ranges::copy_if(next, std::back_inserter(targets), [&, &present = present, &next = next](GroupIndex group) {
     return group != source && (next.size() < kHolderCount || std::ranges::count(present, group) == 0);

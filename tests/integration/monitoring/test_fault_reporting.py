@@ -8,14 +8,12 @@ from pathlib import Path
 import pytest
 
 from tests.support.api_calls import (
-    count_replicas,
     fail_nodes,
     get_node,
     get_redundancy,
     list_gateway_addresses,
     list_group_nodes,
     poll_status,
-    wait_for_redundancy,
 )
 from tests.support.deployed_cluster import DeployedCluster
 from tests.support.etcd_faults import wipe_etcd
@@ -25,7 +23,7 @@ from tests.support.media_files import generate_film
 from tests.support.players import Player
 from tests.support.polling import poll_until, wait_until
 from tests.support.programs import PROGRAM_DIRECTORY, run_command
-from tests.support.title_transfers import ingest_title, ingest_two_renditions
+from tests.support.title_transfers import ingest_title, lose_added_rendition
 
 ALERT_NAME, PROMETHEUS_ADDRESS, VIEWER_COUNT, TIMEOUT_S = "StripecastViewersStalling", "127.0.0.1:9090", 4, 195
 
@@ -102,25 +100,17 @@ def test_fault_reporting_shows_unavailable_group_after_etcd_wipe(start_cluster):
 
 
 def test_fault_reporting_counts_lost_rendition(start_cluster):
-    """Trigger: `groups rebalance` moves one of a title's two renditions to a new group, which is later lost and
-    abandoned.
+    """The only group that has an added rendition is lost and abandoned.
     Expected: stripecast_catalog_damaged_titles and `catalog summary` count what `titles --damaged` lists.
     """
-    cluster = start_cluster(group_size=4, spares=4, gateways=0)
-    ingest_two_renditions(cluster, "film", 20)
-    cluster.run("groups", "add")
-    wait_for_redundancy(cluster, 2)
-    cluster.run("groups", "rebalance", "--wait")
-    wait_until(lambda: sum(count_replicas(cluster).values()) == 2, "end of the move", 20)
-    cluster.kill_processes(*list_group_nodes(cluster, 1))
-    arguments = ("groups", "abandon", 1, "--accept-data-loss")
-    wait_until(lambda: cluster.attempt(*arguments).returncode == 0, "abandon", 40, 1)
+    cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
+    lose_added_rendition(cluster)
     time.sleep(10)
     listed_count = len(json.loads(cluster.run("titles", "--damaged", "--json").stdout))
     summary_count = cluster.call_api("GET", "/v1/catalog")[1]["damaged_title_count"]
     metrics = send_request(cluster.headend_addresses[0], "GET", "/metrics")[1].decode()
     gauge = int(re.search(r"(?m)^stripecast_catalog_damaged_titles (\d+)", metrics)[1])
-    assert gauge == summary_count == listed_count, f"gauge={gauge} summary_count={summary_count}"
+    assert gauge == summary_count == listed_count == 1, f"gauge={gauge} summary_count={summary_count}"
 
 
 def test_fault_reporting_shows_dead_headend(start_cluster):

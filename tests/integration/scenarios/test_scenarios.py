@@ -117,7 +117,7 @@ def test_http_players_play_from_nginx_through_a_kill_in_every_group(tmp_path: Pa
 
 def test_partition_of_a_node_from_viewers_also_cuts_off_the_gateways(tmp_path: Path) -> None:
     events = '[{at_s=3, action="partition", target="node:0.1", from="viewers", for_s=9}]'
-    flags = [f"--set=scenario.{setting}" for setting in (f"events={events}", "viewers.players={http_tuned=1}")]
+    flags = [f"--set=scenario.{setting}" for setting in (f"events={events}", "viewers.players={http_default=1}")]
     report = run_scenario(tmp_path, "small_http_players", *SHORT_RUN_FLAGS, *flags)
     assert report["gateway_byte_share"] == 1 and report["max_gateway_rss_mib"] > 0
     assert report["reconstruction_mean_s"] is not None

@@ -14,15 +14,13 @@ from tests.support.api_calls import (
     list_group_nodes,
     list_replica_groups,
     poll_status,
-    wait_for_catalog,
     wait_for_node_state,
-    wait_for_redundancy,
 )
 from tests.support.disks import find_layer_file, make_read_only, move_data_to_loop_device
 from tests.support.media_files import compute_sha256, generate_film
 from tests.support.polling import poll_until, wait_until
 from tests.support.stored_files import flip_byte
-from tests.support.title_transfers import export_sha256, ingest_title, ingest_two_renditions
+from tests.support.title_transfers import export_sha256, ingest_title, lose_added_rendition
 
 BLOCK_SIZE = 4096
 
@@ -66,22 +64,11 @@ def test_verification_completes_beside_concurrent_exports(start_cluster):
 
 
 def test_verification_fails_for_listed_title_with_lost_rendition(start_cluster):
-    """Trigger: `groups rebalance` moves one of a title's two renditions to a new group. That group's nodes are then
-    lost, and it is abandoned as in docs/runbooks.md. The title stays listed, with no replica of one rendition.
+    """The only group that has an added rendition is lost and abandoned.
     Expected: `verify` exits 1 for as long as the title is listed and cannot be exported.
     """
-    cluster = start_cluster(group_size=4, spares=4, gateways=0)
-    ingest_two_renditions(cluster, "film", 20)
-    cluster.run("groups", "add")
-    wait_for_redundancy(cluster, 2)
-    cluster.run("groups", "rebalance", "--wait")
-    wait_until(lambda: sum(count_replicas(cluster).values()) == 2, "end of the move", 20)
-    print("groups of the replicas:", list_replica_groups(cluster, "film"))
-    cluster.kill_processes(*list_group_nodes(cluster, 1))
-    wait_until(lambda: cluster.attempt("groups", "abandon", 1, "--accept-data-loss").returncode == 0, "abandon", 40, 1)
-    wait_for_redundancy(cluster, 1)
-    wait_for_catalog(cluster)
-    wait_until(lambda: 1 not in (list_replica_groups(cluster, "film") or []), "removal of the group's replicas", 20)
+    cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
+    lose_added_rendition(cluster)
     is_listed = "film" in fetch_title_names(cluster)
     backup = cluster.attempt("export", "film", "--backup", "-o", cluster.directory / "film.stripecast")
     print("export --backup:", backup.returncode, backup.stderr.strip())
@@ -91,21 +78,11 @@ def test_verification_fails_for_listed_title_with_lost_rendition(start_cluster):
 
 
 def test_verification_counts_lost_rendition(start_cluster):
-    """A rebalance moves one of a title's two renditions to a new group. That group loses two nodes and is abandoned.
+    """The only group that has an added rendition is lost and abandoned.
     Expected: the title leaves the catalog, or else `verify` exits 1 and `damaged_title_count` is 1.
     """
-    cluster = start_cluster(gateways=0, group_size=4, spares=4)
-    ingest_title(
-        cluster, "film", generate_film(cluster, "low.mp4", 30, 1, 1), generate_film(cluster, "high.mp4", 30, 1.1, 1)
-    )
-    cluster.run("groups", "add")
-    wait_for_redundancy(cluster, 2)
-    cluster.run("groups", "rebalance", "--wait")
-    wait_until(lambda: list_replica_groups(cluster, "film") == [0, 1], "one rendition in each group", 30)
-    fail_nodes(cluster, *list_group_nodes(cluster, 1)[:2])
-    cluster.run("groups", "abandon", 1, "--accept-data-loss")
-    time.sleep(6)
-    wait_for_catalog(cluster)
+    cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
+    lose_added_rendition(cluster)
     is_listed = "film" in fetch_title_names(cluster)
     for rendition in (0, 1):
         export = cluster.attempt("export", "film", "--rendition", rendition, "-o", cluster.directory / "export.mp4")
