@@ -34,9 +34,11 @@ std::vector<IngestSource> ListEncodedSources(const IngestSource& source, const M
   for (size_t index = 0; index < rung_count; ++index)
     sources.push_back({.path = directory / GetRenditionFileName(index)});
   std::vector<TrackInput>& sidecars = sources.front().sidecars;
-  for (size_t index = 0; index < master.subtitles.size(); ++index)
-    sidecars.emplace_back(TrackInput::ForFile(directory / GetSubtitleFileName(index))).label =
-        master.subtitles[index].label;
+  for (size_t index = 0; const Master::Subtitles& subtitles : master.subtitles) {
+    TrackInput& input = sidecars.emplace_back(TrackInput::ForFile(directory / GetSubtitleFileName(index++)));
+    input.name = fmt::format("from stream {}", subtitles.stream_index);
+    input.label = subtitles.label;
+  }
   std::ranges::copy(source.sidecars, std::back_inserter(sidecars));
   return sources;
 }

@@ -10,7 +10,7 @@
 #include <csignal>
 
 #include "base/exceptions.h"
-#include "media/demux/input_file.h"
+#include "media/demux/demuxer.h"
 
 namespace stripecast {
 namespace {
@@ -27,6 +27,13 @@ std::string ReadTail(const std::filesystem::path& path) {
   if (!file) return "";
   const Result<Buffer> bytes = file->ReadRange(file->size() - std::min(file->size(), kLength), kLength);
   return bytes ? std::string(AsText(bytes->span())) : "";
+}
+
+// Reads all packets, and throws if the file is truncated.
+void CheckIsComplete(const std::filesystem::path& path) {
+  const auto demuxer = GetValueOrThrow(Demuxer::Open(GetValueOrThrow(InputFile::Open(path))));
+  while (GetValueOrThrow(demuxer->ReadPacket())) {
+  }
 }
 
 // The child ends with this thread, also if that is killed.
@@ -92,10 +99,8 @@ bool LadderEncoder::PollCompletion() {
   if (WEXITSTATUS(status) != 0 || !log.empty())
     ThrowError("ffmpeg cannot encode the file into {}: {}", directory_.parent_path().string(),
                absl::StrReplaceAll(log, {{"\n", "; "}}));
-  if (const Duration duration = ReadEncodedDuration(); duration + kDurationTolerance < declared_duration_) {
-    ThrowError("the file is truncated: it declares {:.1f} s, but has only {:.1f} s", ToSeconds(declared_duration_),
-               ToSeconds(duration));
-  }
+  // The declared duration may also count the time before the first frame, and cues after the last.
+  if (ReadEncodedDuration() + kDurationTolerance < declared_duration_) CheckIsComplete(path_);
   return true;
 }
 

@@ -33,9 +33,16 @@ Master::Video DescribeVideo(AVFormatContext& context, AVStream& stream) {
       .frame_rate_denominator = frame_rate.den,
       .is_high_dynamic_range = codec.color_trc == AVCOL_TRC_SMPTE2084 || codec.color_trc == AVCOL_TRC_ARIB_STD_B67,
       .has_wide_gamut = codec.color_primaries == AVCOL_PRI_BT2020 || codec.color_primaries == AVCOL_PRI_SMPTE431 ||
-                        codec.color_primaries == AVCOL_PRI_SMPTE432,
-      .has_untagged_hd_matrix =
-          codec.color_space == AVCOL_SPC_UNSPECIFIED && codec.height > kMaxStandardDefinitionHeight};
+                        codec.color_primaries == AVCOL_PRI_SMPTE432};
+  const bool has_primaries = codec.color_primaries != AVCOL_PRI_UNSPECIFIED;
+  if (video.is_high_dynamic_range && !has_primaries) video.assumed_primaries = "bt2020";
+  if (codec.color_space == AVCOL_SPC_UNSPECIFIED) {
+    if (has_primaries ? codec.color_primaries == AVCOL_PRI_BT2020 : video.is_high_dynamic_range) {
+      video.assumed_matrix = "bt2020nc";
+    } else if (video.is_high_dynamic_range || video.has_wide_gamut || codec.height > kMaxStandardDefinitionHeight) {
+      video.assumed_matrix = "bt709";  // The scaler would assume the matrix of standard definition.
+    }
+  }
   const auto* matrix =
       reinterpret_cast<const int32_t*>(av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr));
   if (matrix != nullptr && std::lround(av_display_rotation_get(matrix)) % 180 != 0)
@@ -70,6 +77,14 @@ Master::Audio DescribeMix(std::span<const AVStream* const> streams, std::vector<
     warnings.push_back(fmt::format("the mono streams {} have no channel labels, and are taken as {}",
                                    fmt::join(audio.stream_indexes, ", "),
                                    streams.size() == 2 ? "left and right" : "L, R, C, LFE, Ls and Rs"));
+  }
+  // FFmpeg guesses a layout from the count, but eight channels are as often 5.1 and stereo as they are 7.1.
+  if (const AVChannelLayout& layout = first.codecpar->ch_layout;
+      layout.order == AV_CHANNEL_ORDER_UNSPEC && layout.nb_channels > 6) {
+    warnings.push_back(fmt::format(
+        "the {} channels of {} have no labels, and are taken as one surround mix; if they are several mixes, store "
+        "each as a stream",
+        layout.nb_channels, DescribeStream(first)));
   }
   return audio;
 }

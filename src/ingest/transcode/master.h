@@ -20,7 +20,9 @@ struct Master {
     int frame_rate_denominator = 1;
     bool is_high_dynamic_range = false;
     bool has_wide_gamut = false;
-    bool has_untagged_hd_matrix = false;  // The scaler would assume the matrix of standard definition.
+    // FFmpeg's names of what is assumed where the file states nothing, and otherwise empty.
+    std::string assumed_matrix;
+    std::string assumed_primaries;
   };
 
   // One mix: a stream with several channels, or a stream for each channel.

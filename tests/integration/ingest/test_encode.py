@@ -82,6 +82,22 @@ def test_colors_of_master_are_kept(cluster, tmp_path, kind):
     assert list(pixel) == pytest.approx([128, 64, 32], abs=10)
 
 
+@pytest.mark.parametrize(
+    "kind, options",
+    [
+        ("pq", "-vf setparams=colorspace=unknown:color_primaries=unknown -colorspace 2 -color_primaries 2"),
+        ("wide_gamut", "-vf setparams=colorspace=unknown:color_trc=unknown -colorspace 2 -color_trc 2"),
+        ("hlg", "-vf scale=479:269 -pix_fmt yuv420p10"),
+    ],
+)
+def test_colors_are_converted_with_missing_tags_or_an_odd_size(cluster, tmp_path, kind, options):
+    path = tmp_path / "film.mkv"
+    run_command("ffmpeg", "-v", "error", "-i", make_master(tmp_path, kind), *f"-t 2 -c:v ffv1 {options}".split(), path)
+    encode_master(cluster, path)
+    pixel = decode_file(export_film(cluster), "-ss 1 -frames 1 -vf crop=2:2:8:8,format=rgb24 -f rawvideo")[:3]
+    assert list(pixel) == pytest.approx([128, 64, 32], abs=10)
+
+
 def test_interlaced_master_has_no_combing(cluster, tmp_path):
     def measure_combing(path):
         """Returns the mean difference between adjacent lines, in the lower half of a frame."""
@@ -104,6 +120,12 @@ def test_mono_streams_become_surround_and_stereo(cluster, tmp_path):
     channel_counts = [stream["channels"] for stream in probe_file(path, "-show_streams -select_streams a")["streams"]]
     assert channel_counts == [6, 2]
     assert find_tones(path, 0, 6) + find_tones(path, 1, 2) == [[tone] for tone in tones]
+
+
+def test_many_channels_without_labels_are_reported(cluster, tmp_path):
+    command = "-f lavfi -i testsrc2=d=1:s=160x90 -f lavfi -i sine=d=1 -ac 8 -c:v ffv1 -c:a pcm_s24le"
+    run_command("ffmpeg", "-v", "error", *command.split(), tmp_path / "film.mkv")
+    assert "the 8 channels of audio stream 1" in encode_master(cluster, tmp_path / "film.mkv").stderr
 
 
 def test_labels_and_subtitles_are_kept(cluster, tmp_path):
@@ -144,6 +166,18 @@ def test_truncated_master_is_refused(cluster, tmp_path, extension):
     result = encode_master(cluster, path, check=False)
     assert result.returncode == 1 and re.search("truncated|cannot encode", result.stderr), result.stderr
     assert cluster.list_title_names() == []
+
+
+@pytest.mark.parametrize(
+    "name, options",
+    [("late.mkv", "-output_ts_offset 3600"), ("late.mp4", "-output_ts_offset 10"), ("cues.mkv", "-i {}/cues.srt")],
+)
+def test_master_that_declares_more_than_its_frames_is_not_truncated(cluster, tmp_path, name, options):
+    (tmp_path / "cues.srt").write_text("1\n00:00:01,000 --> 00:00:20,000\nThe end\n")
+    command = f"-f lavfi -i testsrc2=d=3:s=160x90 {options.format(tmp_path)} -c:v mpeg2video"
+    run_command("ffmpeg", "-v", "error", *command.split(), tmp_path / name)
+    encode_master(cluster, tmp_path / name)
+    assert len(probe_file(export_film(cluster), "-show_packets")["packets"]) == 75
 
 
 def test_invalid_profile_names_its_line(cluster, tmp_path):
