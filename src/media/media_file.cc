@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/sha256.h"
+#include "media/demux/audio_label.h"
 #include "media/demux/demuxer.h"
 #include "media/demux/part_demuxer.h"
 #include "media/demux/remux_container.h"
@@ -181,8 +182,10 @@ class MediaSource : public FragmentSource {
   Result<> DescribeUnit(const PlannedUnit& unit, ByteSpan data) {
     if (!description_builder_) {  // A remuxer completes its header with unit 0.
       proto::MediaDescription description = container_->GetDescription();
-      if (input_.main_track == MainTrack::kVideo && input_.streams.size() == 1 && description.tracks_size() > 1) {
-        OverrideLabel(input_.streams.front().label, *description.mutable_tracks(1)->mutable_label());
+      if (input_.main_track == MainTrack::kVideo && input_.streams.size() == 1) {
+        TrackInput input = input_.streams.front();
+        for (int index = 1; index < description.tracks_size(); ++index)
+          OverrideLabel(TakeAudioLabel(input), *description.mutable_tracks(index)->mutable_label());
       }
       for (proto::MediaTrack& track : *description.mutable_tracks()) {
         const std::vector<proto::KeySystem>& systems = input_.streams.front().key_systems;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -77,6 +78,18 @@ void MarkAutoselected(std::vector<TrackChoice>& choices) {
   }
 }
 
+// Returns whether `location` is a stored track that `tracks add` has marked as the default. The audio of a removed
+// rendition is in no export either, but it has the label of one that is.
+bool IsAddedDefault(const Presentation& presentation, TrackLocation location) {
+  const proto::TrackLabel& label = presentation.GetMedia(location.rendition).GetTrack(location.track).label();
+  const auto has_label = [&](const std::optional<RenditionIndex>& index) {
+    return index && presentation.renditions[*index] && !presentation.renditions[*index]->IsVideo(0) &&
+           presentation.GetMedia(*index).GetTrack(0).label().SerializeAsString() == label.SerializeAsString();
+  };
+  return label.is_default() && presentation.renditions[location.rendition]->track_id &&
+         std::ranges::none_of(presentation.exports | std::views::join, has_label);
+}
+
 double GetMeanFrameRate(const RenditionMedia& media) {
   const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
   const auto& counts = track.sample_counts();
@@ -113,9 +126,12 @@ std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std:
     roles.erase(std::ranges::remove(roles, proto::TRACK_ROLE_FORCED).begin(), roles.end());
     AppendChoice(location, label, choices);
   }
-  const auto default_choice = std::ranges::max_element(choices, {}, [](const TrackChoice& choice) {
-    return std::pair(choice.is_default, !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) &&
-                                            !choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED));
+  const auto default_choice = std::ranges::max_element(choices, {}, [&](const TrackChoice& choice) {
+    // The user's latest choice overrides the flags of the sources.
+    const auto added_rank = IsAddedDefault(presentation, choice.location) ? &choice - choices.data() : -1;
+    return std::tuple(
+        added_rank, choice.is_default,
+        !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) && !choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED));
   });
   for (TrackChoice& choice : choices) choice.is_default = &choice == &*default_choice;
   MarkAutoselected(choices);

@@ -158,6 +158,17 @@ std::optional<uint32_t> FindMainTrack(const proto::TitleInfo& version, const pro
   return std::nullopt;
 }
 
+void UpdateRenditionIndex(const proto::TitleInfo& version, const proto::TrackRevision& revision,
+                          proto::Ticket& ticket) {
+  const proto::TrackRevision* ticket_revision = FindRevision(version, ticket.track_revision());
+  if (ticket_revision == nullptr) return;
+  const TrackList earlier = ListTracks(version, *ticket_revision, proto::TrackInfo::VIDEO);
+  if (ticket.rendition() >= earlier.size() || earlier[ticket.rendition()] != FindMainTrack(version, ticket)) return;
+  const TrackList later = ListTracks(version, revision, proto::TrackInfo::VIDEO);
+  if (const auto video = std::ranges::find(later, earlier[ticket.rendition()]); video != later.end())
+    ticket.set_rendition(video - later.begin());
+}
+
 Result<> CheckAudioChoice(const proto::TitleInfo& version, std::string_view choice) {
   if (choice.empty()) return {};
   if (!HasTracks(version)) {
@@ -244,6 +255,7 @@ void ReselectTracks(const proto::TitleRecord& title, proto::StreamRecord& record
     offered_tracks.push_back(track);
     replicas[track] = &replica->info();
   }
+  UpdateRenditionIndex(*copy.version, *revision, ticket);
   ticket.set_track_revision(revision->revision());
   CoverTracks(*copy.version, SelectTracks(*copy.version, offered_tracks, main_track, record), replicas, ticket);
 }

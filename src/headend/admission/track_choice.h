@@ -18,6 +18,10 @@ using GroupLoads = std::map<GroupIndex, double>;
 // Returns nullopt if `version` has none of the tracks of `ticket`.
 std::optional<uint32_t> FindMainTrack(const proto::TitleInfo& version, const proto::Ticket& ticket);
 
+// Removing a video lowers the indexes of the later renditions. If the rendition of `ticket` is that of its video, and
+// `revision` still has that video, this sets its index there. It does not change the ticket's revision.
+void UpdateRenditionIndex(const proto::TitleInfo& version, const proto::TrackRevision& revision, proto::Ticket& ticket);
+
 // Fails with kNotFound unless `choice` is empty, or names an audio track of the current revision of `version`: by its
 // id, its language or its name.
 Result<> CheckAudioChoice(const proto::TitleInfo& version, std::string_view choice);

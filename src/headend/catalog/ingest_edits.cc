@@ -1,6 +1,7 @@
 #include "headend/catalog/ingest_edits.h"
 
 #include <map>
+#include <ranges>
 
 #include "headend/catalog/part_validation.h"
 #include "headend/catalog/track_edits.h"
@@ -68,6 +69,18 @@ bool HasSameChecksums(const proto::TitleInfo& version, const proto::PublishInges
   return std::ranges::equal(version.renditions(), request.renditions(), {}, get_checksum, get_checksum);
 }
 
+// Returns whether `digests` are the sources of all renditions of `version`, or of all that were not added later.
+bool HasSources(const proto::TitleInfo& version, const std::ranges::range auto& digests) {
+  constexpr auto kGetSource = &proto::RenditionInfo::source_sha256;
+  if (std::ranges::equal(version.renditions(), digests, {}, kGetSource)) return true;
+  if (version.track_revisions().empty() || std::ranges::empty(digests)) return false;
+  const auto is_original = [&](const proto::RenditionInfo& rendition) {
+    return rendition.export_tracks().empty() ||
+           std::ranges::count(version.track_revisions(0).tracks(), rendition.export_tracks(0)) > 0;
+  };
+  return std::ranges::equal(version.renditions() | std::views::filter(is_original), digests, {}, kGetSource);
+}
+
 bool ListsTrack(const proto::TitleInfo& version, uint64_t track_id) {
   return FindTrackIndex(version, GetCurrentRevision(version), track_id).has_value();
 }
@@ -80,7 +93,7 @@ bool HasSameContent(const proto::TitleInfo& version, const proto::PublishIngestR
   const auto is_known = [&](const proto::TrackInfo& track) {
     return std::ranges::count(version.tracks(), track.track_id(), &proto::TrackInfo::track_id) != 0;
   };
-  return HasSameChecksums(version, request, &proto::RenditionInfo::source_sha256) &&
+  return HasSources(version, request.renditions() | std::views::transform(&proto::RenditionInfo::source_sha256)) &&
          std::ranges::all_of(request.tracks(), is_known);
 }
 
@@ -236,8 +249,7 @@ Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginI
     const Result<> is_current = CheckBaseIsCurrent(title, request.base_version(), request.base_track_revision());
     if (!is_current) return ForwardError(is_current);
   } else if (const proto::TitleInfo* current = FindCurrentVersion(title)) {
-    const bool has_same_sources =
-        std::ranges::equal(current->renditions(), request.source_sha256s(), {}, &proto::RenditionInfo::source_sha256);
+    const bool has_same_sources = HasSources(*current, request.source_sha256s());
     if (has_same_sources && !IsTitleDamaged(title, is_intact)) return false;
     if (!has_same_sources && !request.replace()) return MakeExistsError(title);
   }

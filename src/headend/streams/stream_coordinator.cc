@@ -6,6 +6,7 @@
 #include "base/task_completion.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 namespace {
@@ -18,10 +19,12 @@ constexpr uint64_t kAnyEpoch = std::numeric_limits<uint64_t>::max();
 
 // A new viewer continues a replaced title at the same media time, in a rendition that the new version has.
 void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  if (version != nullptr && version->version() == ticket.title_version())
+    UpdateRenditionIndex(*version, GetCurrentRevision(*version), ticket);
   ticket.set_title_version(title.current_version());
   ticket.clear_track_revision();
   ticket.clear_track_mask();
-  const proto::TitleInfo* version = FindCurrentVersion(title);
   if (version == nullptr) return;
   if (IsAdaptive(ticket) || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
     ticket.set_rendition(RankRenditions(*version).front());

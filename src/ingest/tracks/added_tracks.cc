@@ -93,6 +93,8 @@ Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::str
     if (const Result<> read = AddSubtitles(std::move(*lists), base, added); !read) return ForwardError(read);
     return added;
   }
+  // Muxers mark a file's only audio as its default, which must not make it the title's. Any label overrides that flag.
+  if (!has_video && input.label.language().empty()) input.label.set_language("und");
   package.renditions.front().main_track = **main_track;
   const auto timeline = std::make_shared<TitleTimeline>(std::vector(1, package.renditions), base);
   for (size_t index = 0; index < timeline->rendition_count(); ++index)

@@ -14,7 +14,7 @@ namespace {
 // Leaves out playlists, scripts and image sequences, which name other files.
 constexpr const char* kAllowedFormats =
     "mov,matroska,mpegts,mpeg,mpegvideo,avi,flv,asf,ogg,mxf,nut,ivf,dv,h264,hevc,m4v,"
-    "aac,ac3,eac3,dts,mp3,flac,wav,srt,ass,microdvd,subviewer,sami,scc";
+    "aac,ac3,eac3,dts,mp3,flac,wav,w64,aiff,caf,srt,ass,microdvd,subviewer,sami,scc";
 constexpr int kInputBufferSize = 32 << 10;
 // By default, libavformat does not describe a stream that starts after 5 s or 5 MB.
 constexpr int64_t kMaxProbeDurationUs = 60'000'000;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/demux/audio_label.h"
 #include "media/demux/frame_queue.h"
 #include "media/demux/part_reader.h"
 #include "media/demux/track_selection.h"
@@ -171,7 +172,7 @@ Result<std::vector<TrackOrigin>> SelectTracks(MediaInput& media, TrackSelection&
         origin.aac_plan = plan->second;
         DeclareAacFormat(plan->second.format, track);
       }
-      if (IsAudioStream(*track.stream) && track.first_packet) track.manifest_label = std::exchange(input.label, {});
+      if (IsAudioStream(*track.stream) && track.first_packet) track.manifest_label = TakeAudioLabel(input);
       tracks.push_back(std::move(track));
     }
     demuxers.push_back(std::move(*demuxer));

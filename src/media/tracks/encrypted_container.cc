@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/demux/audio_label.h"
 #include "media/mp4/fragment_writer.h"
 #include "media/mp4/mp4_container.h"
 #include "media/mp4/sample_cursor.h"
@@ -59,7 +60,7 @@ class EncryptedContainer : public Container {
     SourceHeader& header = headers_.emplace_back(index->header);
     header.movie = *Movie::Parse(AsBytes(header.bytes));
     for (proto::MediaTrack& track : *selection.description.mutable_tracks()) {
-      if (track.sample_rate() > 0) OverrideLabel(std::exchange(input.label, {}), *track.mutable_label());
+      if (track.sample_rate() > 0) OverrideLabel(TakeAudioLabel(input), *track.mutable_label());
       track.mutable_key_systems()->Add(input.key_systems.begin(), input.key_systems.end());
       if (Result<> added = AddTrack(*file, header, part.time_offset, std::move(track)); !added) return added;
     }

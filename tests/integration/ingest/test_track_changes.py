@@ -11,10 +11,11 @@ from typing import Any
 import pytest
 
 from tests.support.fixture_types import StartCluster
-from tests.support.hls_client import HlsClient, issue_url, look_up_stream
+from tests.support.hls_client import HlsClient, count_reservations, issue_url, look_up_stream
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
+from tests.support.playback import Playback
 from tests.support.polling import wait_until
 from tests.support.stored_files import destroy_node
 from tests.support.title_replicas import list_replicas
@@ -119,6 +120,7 @@ def test_added_tracks_rewrite_nothing_and_are_in_exports_and_backups(
         ("raw.ac3", "-c:a ac3", 7.9, 0),
         ("lossless.flac", "", 6.2, 0),
         ("tagged.mp3", "-metadata_header_padding 20000", 7, 0),
+        ("lossless.caf", "-c:a alac", 7, 0),
         ("broadcast.ts", f"{AAC} -output_ts_offset 500", 7, 0),
         ("delayed.mka", "-c:a ac3 -output_ts_offset 4.5", 2.5, 4.5),
     ],
@@ -142,6 +144,79 @@ def test_added_audio_keeps_its_frames_and_delay(
     assert float(packets[-1]["pts_time"]) == pytest.approx(expected_start_s + duration_s, abs=0.15)
 
 
+def test_uncompressed_aiff_dub_keeps_its_samples(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
+    dub = encode_dub(tmp_path / "dub.aiff", "")
+    cluster.run("tracks", "add", "film", dub)
+    exported = export_to_file(cluster, "film", tmp_path / "all.mp4", "--all-tracks")
+
+    def decode_audio(path: Path, index: int) -> bytes:
+        return subprocess.check_output(["ffmpeg", "-v", "error", "-i", path, "-map", f"a:{index}", "-f", "s16le", "-"])
+
+    assert decode_audio(exported, 1) == decode_audio(dub, 0)
+
+
+def find_default_language(cluster: LocalCluster) -> str:
+    playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
+    (language,) = re.findall(r'TYPE=AUDIO.*LANGUAGE="(\w+)",DEFAULT=YES', playlist)
+    return str(language)
+
+
+@pytest.mark.parametrize("extension", ["mp4", "ts"])
+def test_only_the_option_makes_a_dub_the_default(cluster: LocalCluster, tmp_path: Path, extension: str) -> None:
+    source = encode_media(tmp_path / f"film.{extension}", f"{H264} {AAC} -metadata:s:a language=eng")
+    cluster.run("ingest", source, "--as-tracks")
+    dub = encode_dub(tmp_path / "dub.m4a", f"{AAC} -metadata:s:a language=ita")
+    cluster.run("tracks", "add", "film", dub)
+    assert find_default_language(cluster) == "en"
+    for language in ("fr", "de"):
+        cluster.run("tracks", "add", "film", dub, "--language", language, "--default")
+        assert find_default_language(cluster) == language
+    cluster.run("ingest", export_to_file(cluster, "film", tmp_path / "film.stripecast", "--backup"), "--replace")
+    assert find_default_language(cluster) == "de"
+
+
+def test_audio_of_a_removed_rendition_does_not_become_the_default(cluster: LocalCluster, tmp_path: Path) -> None:
+    high = encode_media(tmp_path / "high.mp4", f"{H264} {AAC}")
+    cluster.run("ingest", high, encode_media(tmp_path / "low.mp4", f"{H264} -s 96x54 -b:a 16k"), "--title", "film")
+    cluster.run("tracks", "remove", "film", list_track_ids(cluster, "video")[1])
+    playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
+    assert re.findall(r"DEFAULT=YES.*tracks/(\w+)/", playlist) == list_track_ids(cluster, "audio")[:1]
+
+
+def test_second_default_subtitle_track_is_reported(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
+    for language in ("de", "nl"):
+        (tmp_path / f"{language}.ttml").write_text(TTML.format(language))
+    for _ in range(2):
+        assert cluster.run("tracks", "add", "film", tmp_path / "de.ttml", "--default").stderr == ""
+    warning = cluster.run("tracks", "add", "film", tmp_path / "nl.ttml", "--default").stderr
+    assert f"{list_track_ids(cluster, 'subtitles')[0]} is also marked as the default" in warning
+
+
+@pytest.mark.parametrize("name, video_arguments", [("dub.mka", ""), ("low.mkv", "-map 0"), ("low.ts", "-map 0")])
+def test_label_applies_to_every_audio_stream(
+    cluster: LocalCluster, film: Path, tmp_path: Path, name: str, video_arguments: str
+) -> None:
+    source = encode_media(tmp_path / name, f"{video_arguments} -map 1 -map 1 {H264} -s 96x54 {AAC} -c:a:1 ac3")
+    options = ("--language", "fr", "--name", "VF", "--default")
+    added = cluster.run_json("tracks", "add", "film", source, *options)["added_tracks"]
+    labels = [(track["language"], track["name"], track["is_default"]) for track in added if track["kind"] == "audio"]
+    assert labels == [("fr", "VF", True), ("fr", "VF", False)]
+
+
+def test_repeated_ingest_skips_a_title_with_an_added_rendition(
+    cluster: LocalCluster, film: Path, tmp_path: Path
+) -> None:
+    low = encode_media(tmp_path / "low.mp4", f"{H264} -s 96x54 -an")
+    cluster.run("tracks", "add", "film", low)
+    title = get_title(cluster, "film")
+    for sources in ([film], [film, low]):
+        assert cluster.run_json("ingest", *sources, "--title", "film")[0]["result"] == "already_saved"
+    assert "already exists" in cluster.run("ingest", low, "--title", "film", check=False).stderr
+    assert get_title(cluster, "film") == title
+    cluster.run("tracks", "remove", "film", list_track_ids(cluster, "video")[0])
+    assert "already exists" in cluster.run("ingest", film, check=False).stderr
+
+
 def test_added_rendition_shares_the_audio_and_the_first_picture(
     cluster: LocalCluster, film: Path, tmp_path: Path
 ) -> None:
@@ -154,6 +229,34 @@ def test_added_rendition_shares_the_audio_and_the_first_picture(
     assert_same_media(source, export_to_file(cluster, "film", tmp_path / "export.mp4"))
     refusal = cluster.run("tracks", "remove", "film", *list_track_ids(cluster, "video"), check=False)
     assert refusal.returncode == 1 and "the last video track" in refusal.stderr
+
+
+@pytest.mark.parametrize("is_reserved", [False, True], ids=["released", "reserved"])
+def test_resume_keeps_its_video_after_an_earlier_one_is_removed(
+    cluster: LocalCluster, tmp_path: Path, is_reserved: bool
+) -> None:
+    sizes = ("160x90", "128x72", "96x54")
+    sources = [encode_media(tmp_path / f"{size}.mp4", f"{H264} {AAC} -s {size}", 60) for size in sizes]
+    cluster.run("ingest", *sources, "--title", "film")
+
+    def play_first_unit(*arguments: object) -> Playback:
+        playback = cluster.play(*arguments, output=tmp_path / "played.mp4")
+        wait_until(lambda: playback.unit_indexes, "a unit has played")
+        return playback
+
+    def stop_playback(playback: Playback) -> None:
+        playback.process.terminate()
+        playback.wait_for_exit()
+        wait_until(lambda: count_reservations(cluster) == [0], "the reservation is released")
+
+    playback = play_first_unit("film", "--rendition", 1)
+    stream_id = playback.stream_id
+    playback.kill() if is_reserved else stop_playback(playback)
+    cluster.run("tracks", "remove", "film", list_track_ids(cluster, "video")[0])
+    for _ in range(2):
+        stop_playback(play_first_unit("--resume", stream_id))
+        options = "-v error -select_streams v -show_entries stream=height -of csv=p=0"
+        assert subprocess.check_output(["ffprobe", *options.split(), tmp_path / "played.mp4"]).split() == [b"72"]
 
 
 def test_export_has_sound_after_its_audio_is_replaced(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
@@ -217,15 +320,16 @@ def test_concurrent_additions_all_survive_a_loss_of_etcd(cluster: LocalCluster, 
 def test_sources_repair_their_tracks(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(group_size=4, spares=2, gateways=0)
     source, dub = encode_media(tmp_path / "film.mp4", f"{H264} {AAC}"), encode_dub(tmp_path / "dub.m4a")
+    low = encode_media(tmp_path / "low.mp4", f"{H264} -s 96x54 -an")
     cluster.run("ingest", source)
-    cluster.run("tracks", "add", "film", dub)
+    cluster.run("tracks", "add", "film", dub, low)
     title = get_title(cluster, "film")
     for node in [destroy_node(cluster, 0, slot) for slot in (1, 2)]:
         cluster.run("nodes", "replace", node["name"], "--force")
     wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "damaged", "the rebuilds have ended", 60)
     (tmp_path / "film.en.srt").write_text(SUBTITLES)
     assert "film.en.srt is left out" in cluster.run("ingest", source).stderr
-    cluster.run("tracks", "add", "film", dub)
+    cluster.run("tracks", "add", "film", dub, low)
     assert cluster.list_title_names("--damaged") == []
     assert get_title(cluster, "film") == title
     assert cluster.run_json("verify")[0]["problems"] == []
