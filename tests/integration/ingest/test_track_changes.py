@@ -12,6 +12,7 @@ import pytest
 
 from tests.support.fixture_types import StartCluster
 from tests.support.hls_client import HlsClient, count_reservations, issue_url, look_up_stream
+from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
@@ -190,6 +191,25 @@ def test_second_default_subtitle_track_is_reported(cluster: LocalCluster, film: 
         assert cluster.run("tracks", "add", "film", tmp_path / "de.ttml", "--default").stderr == ""
     warning = cluster.run("tracks", "add", "film", tmp_path / "nl.ttml", "--default").stderr
     assert f"{list_track_ids(cluster, 'subtitles')[0]} is also marked as the default" in warning
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: two flagged subtitle tracks give no default")
+def test_added_default_subtitles_replace_the_default(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
+    for language in ("de", "nl"):
+        (tmp_path / f"{language}.ttml").write_text(TTML.format(language))
+        cluster.run("tracks", "add", "film", tmp_path / f"{language}.ttml", "--default")
+    playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
+    if re.findall(r'TYPE=SUBTITLES.*LANGUAGE="(\w+)",DEFAULT=YES', playlist) != ["nl"]:
+        raise KnownIssue()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: an added source is aligned in another way")
+def test_original_source_is_not_added_again(cluster: LocalCluster, tmp_path: Path) -> None:
+    high = encode_media(tmp_path / "high.mp4", f"{H264} {AAC}")
+    low = encode_media(tmp_path / "low.mkv", f"{H264} {AAC} -s 96x54")
+    cluster.run("ingest", high, low, "--title", "film")
+    if cluster.run_json("tracks", "add", "film", low)["added_tracks"]:
+        raise KnownIssue()
 
 
 @pytest.mark.parametrize("name, video_arguments", [("dub.mka", ""), ("low.mkv", "-map 0"), ("low.ts", "-map 0")])
