@@ -47,6 +47,7 @@ set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The CLI, storage node, head-end and gatewa
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS ffmpeg) # For `ingest --encode`.
 # Not recommended, since its installation starts an etcd without authentication. `cluster up` needs its program.
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS etcd-server)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -1,3 +1,5 @@
+find_package(ZLIB REQUIRED)
+
 stripecast_add_subdirectories(cache playback)
 stripecast_add_web_page(loader GetLoaderAssets)
 stripecast_add_web_page(player GetPlayerAssets node_modules/hls.js/dist/hls.min.js
