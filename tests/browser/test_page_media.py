@@ -15,10 +15,9 @@ from tests.support.title_transfers import attempt_ingest, ingest_title
 
 @pytest.mark.parametrize("variant", ["default", pytest.param("middle", marks=pytest.mark.slow)])
 def test_page_media_plays_short_first_aac_format(start_cluster, variant):
-    """Checks that this does not happen: an MPEG-TS recording starts 0.15 s before its AAC changes from 4.0 to stereo.
-    Needs Chromium.
-    Expected: the page plays the title from its start, or ingest refuses it. Variant "middle": the 4.0 frames follow
-    1 s of stereo instead.
+    """An MPEG-TS recording starts 0.15 s before its AAC changes from 4.0 to stereo. Needs Chromium.
+    Expected: the page plays the title from its start, or ingest refuses it. Variant "middle": the 4.0 frames follow 1 s
+    of stereo instead.
     """
     short_duration_s = 0.12
     parts = [(short_duration_s, "-af aformat=cl=4.0"), (12, "-ac 2")]
@@ -96,8 +95,8 @@ def test_page_media_plays_still_picture(start_cluster, variant):
 
 @pytest.mark.xfail(raises=KnownIssue, reason="known issue")
 def test_page_media_plays_custom_aac_layout(start_cluster):
-    """Checks that this does not happen: chromium rejects AAC with a program configuration element, which FFmpeg writes
-    for the layout 5.1(side).
+    """Known issue: Chromium rejects AAC with a program configuration element, which FFmpeg writes for the layout
+    5.1(side).
     Expected: the page plays the film.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -114,8 +113,7 @@ def test_page_media_plays_custom_aac_layout(start_cluster):
 @pytest.mark.isolated
 @pytest.mark.xfail(raises=KnownIssue, reason="known issue")
 def test_page_media_seeks_in_open_gops(start_cluster):
-    """Checks that this does not happen: chromium's decoder fails after a seek in H.264 with open GOPs and B-frame
-    pyramids.
+    """Known issue: Chromium's decoder fails after a seek in H.264 with open GOPs and B-frame pyramids.
     Expected: the film plays on after a seek.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -135,8 +133,7 @@ def test_page_media_seeks_in_open_gops(start_cluster):
 
 @pytest.mark.slow
 def test_page_media_shows_dash_subtitles_at_double_speed(start_cluster):
-    """Checks that this does not happen: the page plays DASH with subtitles at 2x speed. The film has one cue for each
-    2 s.
+    """The page plays DASH with subtitles at 2x speed. The film has one cue for each 2 s.
     Expected: every cue is shown.
     """
     start_s, end_s = 8, 48
@@ -172,10 +169,8 @@ def test_page_media_shows_dash_subtitles_at_double_speed(start_cluster):
 
 @pytest.mark.slow
 def test_page_media_plays_keyframe_after_still_picture(start_cluster):
-    """Checks that this does not happen: a film with a variable frame rate has a still picture from 6 s to 16 s, which
-    a keyframe follows, as at a cut.
-    Expected: the page plays it over HLS without a message, and the stored position is never ahead of the time
-    played.
+    """A film with a variable frame rate has a still picture from 6 s to 16 s, which a keyframe follows, as at a cut.
+    Expected: the page plays it over HLS without a message, and the stored position is never ahead of the time played.
     """
     DURATION_S, watch_s = 60, 33
     cluster = start_cluster(group_size=3, spares=0)
@@ -205,10 +200,9 @@ def test_page_media_plays_keyframe_after_still_picture(start_cluster):
 @pytest.mark.slow
 @pytest.mark.parametrize("variant", ["default", "dash"])
 def test_page_media_seeks_in_long_gop(start_cluster, variant):
-    """Checks that this does not happen: a film has a keyframe every 60 s, and the viewer seeks on the page to 100 s,
-    160 s and 220 s.
-    Expected: each seek continues at its target, and the page reports no outage of the healthy cluster. Variant
-    "dash": the page uses DASH instead of HLS.
+    """A film has a keyframe every 60 s, and the viewer seeks on the page to 100 s, 160 s and 220 s.
+    Expected: each seek continues at its target, and the page reports no outage of the healthy cluster. Variant "dash":
+    the page uses DASH instead of HLS.
     """
     max_overshoot_s = 5
     is_showing = "video.readyState > 2 && !video.seeking && video.style.visibility === ''"
@@ -237,10 +231,9 @@ def test_page_media_seeks_in_long_gop(start_cluster, variant):
 @pytest.mark.slow
 @pytest.mark.parametrize("variant", ["default", "dash"])
 def test_page_media_skips_audio_gap(start_cluster, variant):
-    """Checks that this does not happen: the audio of an MPEG-TS recording has a gap from 5 s to 13 s, and its video
-    has none.
-    Expected: the page continues after the gap (docs/players.md: "browser players skip to its end") and reaches the
-    end. Variant "dash": the page uses DASH instead of HLS.
+    """The audio of an MPEG-TS recording has a gap from 5 s to 13 s, and its video has none.
+    Expected: the page continues after the gap (docs/players.md: "browser players skip to its end") and reaches the end.
+    Variant "dash": the page uses DASH instead of HLS.
     """
     duration_s, gap_start_s = 20, 5
     gap_end_s = 13
@@ -265,9 +258,9 @@ def test_page_media_skips_audio_gap(start_cluster, variant):
 @pytest.mark.slow
 @pytest.mark.parametrize("variant", ["default", "video", "dash"])
 def test_page_media_plays_past_end_of_shorter_track(start_cluster, variant):
-    """Checks that this does not happen: a film's audio ends at 6 s and its video at 16 s, as with silent end credits.
-    Expected: the page plays the film to its end, as Chromium plays the source file. Variant "video": the video is
-    the shorter track. Variant "dash": the page uses DASH instead of HLS.
+    """A film's audio ends at 6 s and its video at 16 s, as with silent end credits.
+    Expected: the page plays the film to its end, as Chromium plays the source file. Variant "video": the video is the
+    shorter track. Variant "dash": the page uses DASH instead of HLS.
     """
     duration_s = 16
     short_duration_s = 6

@@ -220,8 +220,8 @@ def test_page_positions_do_not_pass_to_new_film(start_cluster, variant):
 
 @pytest.mark.slow
 def test_page_positions_follow_rewind_during_node_outage(start_cluster):
-    """Checks that this does not happen: two nodes are down until the page has restarted its engine. The viewer drags
-    the seek bar from 160 s back to 50 s, leaves, and returns after the outage.
+    """Two nodes are down until the page has restarted its engine. The viewer drags the seek bar from 160 s back to 50
+    s, leaves, and returns after the outage.
     Expected: the page resumes at 50 s or earlier.
     """
     cluster = start_cluster(group_size=4, spares=0)
@@ -251,8 +251,7 @@ def test_page_positions_follow_rewind_during_node_outage(start_cluster):
 
 
 def test_page_positions_resume_no_later_in_long_gop(start_cluster):
-    """Checks that this does not happen: a film has a keyframe every 30 s. The viewer leaves the page at about 49 s and
-    returns.
+    """A film has a keyframe every 30 s. The viewer leaves the page at about 49 s and returns.
     Expected: the page resumes no later than that position.
     """
     cluster = start_cluster(group_size=3, spares=0)

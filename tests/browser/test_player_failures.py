@@ -25,11 +25,14 @@ def test_continues_after_an_outage(cluster: LocalCluster, browser: WebDriver, ma
     page.wait_for_message("is interrupted. The service is not responding")
     page.wait_for("video.readyState < video.HAVE_FUTURE_DATA")
     stall_position_s = page.evaluate_script("video.currentTime")
+    browser.execute_script("video.addEventListener('loadedmetadata', () => { monitor.hasRestarted = true; })")
     cluster.up()
     page.wait_for(f"video.currentTime > {stall_position_s + 3} && messages.innerText === ''")
     # Either the loader has continued, or the page has restarted the engine at the same position.
     assert page.evaluate_script("video.played.length") == 1
-    assert page.get_start_position_s() in (pytest.approx(0, abs=0.1), pytest.approx(stall_position_s, abs=0.5))
+    has_restarted = page.evaluate_script("monitor.hasRestarted")
+    expected_start_s = pytest.approx(stall_position_s, abs=0.5) if has_restarted else pytest.approx(0, abs=0.1)
+    assert page.get_start_position_s() == expected_start_s
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])

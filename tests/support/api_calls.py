@@ -73,7 +73,10 @@ def wait_for_node_state(cluster, name, states, timeout_s=60):
 
 
 def fail_nodes(cluster, *names):
-    """Kills the nodes, and returns when the status shows that none of them serves."""
+    """Kills the nodes, and returns when the status shows that none of them serves.
+
+    That can take less than a second, so a test whose trigger is the duration of the outage must sleep instead.
+    """
     cluster.kill_processes(*names)
 
     def is_detected():
@@ -95,9 +98,7 @@ def log_events(cluster, event_count=12):
 
 
 def get_stream_state(cluster, stream_id):
-    status, content = cluster.call_api("GET", f"/v1/streams/{stream_id}")
-    require_success(status, content, f"lookup of stream_id={stream_id}")
-    return content["state"]
+    return get_stream(cluster, stream_id)["state"]
 
 
 def sum_reservations(cluster):
@@ -135,7 +136,7 @@ def fill_group(cluster, title, duration_s):
         refusal_count = refusal_count + 1 if status == 503 else 0
         if refusal_count == 60:
             return
-    raise RuntimeError("setup failed: the group still admits streams after 2000 requests")
+    raise AssertionError("the group still admits streams after 2000 requests")
 
 
 def list_group_nodes(cluster, group):

@@ -29,7 +29,7 @@ class DelayedPath:
         )
         cluster.children.append(self.process)
         if not self.process.stdout.readline():
-            raise RuntimeError("setup failed: the forwarder has exited")
+            raise RuntimeError("the forwarder has exited")
         self.prefix = ["nsenter", f"--net=/proc/{self.process.pid}/ns/net"]
 
     def set_blocked(self, is_blocked):

@@ -10,7 +10,7 @@ from typing import Any
 
 from tests.support.local_cluster import LocalCluster, kill_process
 from tests.support.polling import wait_until
-from tests.support.programs import make_command, run_command
+from tests.support.programs import make_command
 
 
 PEER_URL = "unix://etcd-0:0"
@@ -34,6 +34,10 @@ def erase_etcd(cluster: LocalCluster) -> None:
 def restore_snapshot(cluster: LocalCluster) -> None:
     """Leaves etcd and the head-ends stopped."""
     erase_etcd(cluster)
+    _unpack_snapshot(cluster)
+
+
+def _unpack_snapshot(cluster: LocalCluster) -> None:
     flags = ["--name=etcd-0", f"--initial-cluster=etcd-0={PEER_URL}", f"--initial-advertise-peer-urls={PEER_URL}"]
     command = ["etcdctl", "snapshot", "restore", "snapshot.db", "--data-dir=data/etcd-0", *flags]
     subprocess.run(command, cwd=cluster.directory, check=True)
@@ -55,19 +59,9 @@ def start_without_nodes(cluster: LocalCluster, nodes: list[Any]) -> Iterator[Non
 
 
 def restore_snapshot_data(cluster):
-    """Replaces the data of the stopped etcd with the file that save_etcd_snapshot wrote."""
-    data_directory = cluster.directory / "data/etcd-0"
-    shutil.rmtree(data_directory)
-    options = "--name etcd-0 --initial-cluster etcd-0=unix://etcd-0:0 --initial-advertise-peer-urls unix://etcd-0:0"
-    run_command(
-        "etcdctl",
-        "snapshot",
-        "restore",
-        cluster.directory / "snapshot.db",
-        "--data-dir",
-        data_directory,
-        *options.split(),
-    )
+    """Replaces the data of the stopped etcd with the file that save_snapshot wrote."""
+    shutil.rmtree(cluster.directory / "data/etcd-0")
+    _unpack_snapshot(cluster)
 
 
 def wipe_etcd(cluster: LocalCluster) -> None:

@@ -29,6 +29,7 @@ def restart_headends_with_group_ids(cluster, group_count):
 
 def restart_nodes_with_group_id(cluster, node_names):
     """Makes ISOLATED_GROUP_ID identify the sockets of these nodes in nftables."""
+    require_private_namespaces()
     original_group_id = os.getgid()
     cluster.kill_processes(*node_names)
     os.setgid(ISOLATED_GROUP_ID)

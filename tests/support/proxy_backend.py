@@ -25,7 +25,7 @@ def start_backend(cluster, edit_request):
 
         do_GET = do_POST = forward_request
 
-        def print(self, *_):
+        def log_message(self, *_):
             pass
 
     backend = ThreadingHTTPServer(("127.0.0.1", 0), BackendHandler)

@@ -11,14 +11,18 @@ from tests.support.api_calls import (
     wait_for_catalog,
     wait_for_redundancy,
 )
+from tests.support.media_checks import remove_codec_warnings
 from tests.support.media_files import generate_film
 from tests.support.polling import wait_until
 
 
 def attempt_ingest(cluster, *arguments):
-    """Returns (is_saved, output without the cluster's directory) of an ingest that may be refused."""
+    """Returns (is_saved, output without the cluster's directory) of an ingest that may be refused.
+
+    The output omits warnings about codecs, which would satisfy each test that accepts any warning.
+    """
     result = cluster.attempt("ingest", *arguments)
-    output = (result.stderr + result.stdout).replace(f"{cluster.directory}/", "").strip()
+    output = (remove_codec_warnings(result.stderr) + result.stdout).replace(f"{cluster.directory}/", "").strip()
     assert result.returncode in (0, 1, 2), f"ingest exited with status {result.returncode}: {output}"
     print(f"ingest: exit_status={result.returncode} output={output!r}")
     return result.returncode == 0, output

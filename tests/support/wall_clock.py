@@ -7,7 +7,8 @@ import struct
 import tempfile
 from pathlib import Path
 
-from tests.support.programs import run_command
+from tests.support.isolation import require_private_namespaces
+from tests.support.programs import compile_preload_library, run_command
 
 SOURCE = r"""
 #include <fcntl.h>
@@ -31,18 +32,16 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 
 def start_with_clock_offset(cluster, offset_s, *names):
     """Starts the stopped processes `names` with wall clocks that are `offset_s` ahead."""
-    library = cluster.directory / f"wall_clock_offset_{offset_s}.so"
-    if not library.exists():
-        run_command(
-            "g++", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-o", library, "tests/support/wall_clock_offset.cc"
-        )
-    os.environ["LD_PRELOAD"] = str(library)
-    cluster.start_processes(*names)
-    del os.environ["LD_PRELOAD"]
+    (output_directory := cluster.directory / f"clock-offset-{offset_s}").mkdir(exist_ok=True)
+    library = output_directory / "wall_clock_offset.so"
+    if not library.exists():  # A running process may have mapped it.
+        compile_preload_library("wall_clock_offset.cc", output_directory, f"-DOFFSET_S={offset_s}")
+    cluster.start_processes(*names, prefix=["env", f"LD_PRELOAD={library}"])
 
 
 def install_wall_clock():
     """Returns a function that sets the offset in seconds, for running processes too."""
+    require_private_namespaces()
     directory = Path(tempfile.mkdtemp(prefix="stripecast-clock-"))
     atexit.register(shutil.rmtree, directory)
     (directory / "clock.c").write_text(SOURCE)

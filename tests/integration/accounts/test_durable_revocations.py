@@ -1,6 +1,5 @@
 """Revocations survive faults and the removal of groups."""
 
-import os
 import signal
 import socket
 import time
@@ -65,9 +64,7 @@ def test_durable_revocations_hold_after_archiving(start_cluster):
     time.sleep(1)
     names = ["headend-0", *list_group_nodes(cluster, 0)]
     cluster.kill_processes(*names)
-    os.environ["LD_PRELOAD"] = str(library)
-    cluster.start_processes(*names)
-    del os.environ["LD_PRELOAD"]
+    cluster.start_processes(*names, prefix=["env", f"LD_PRELOAD={library}"])
     time.sleep(archive_cycle_s)
     other_grant = call_required_api(cluster, "POST", "/v1/streams", {"title": "film"})
     for address in addresses:  # Another viewer loads the manifest and fills the cache.

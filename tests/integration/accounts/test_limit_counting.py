@@ -51,10 +51,11 @@ def test_limit_counting_counts_mpv_once(start_cluster, variant):
 
 @pytest.mark.isolated
 def test_limit_counting_spares_next_title_after_stop_report(start_cluster):
-    """These are the requests of the player page: it reports `stopped` at the end of a title, admits the next title
-    after a click, and then reports `stopped` for the finished title again. Closing the finished title's tab sends
-    the same report. The fault needs that report to take over 20 ms, so a proxy delays the head-end's responses to
-    the gateway by 25 ms.
+    """Regression: with max_streams=1, a repeated `stopped` report of a finished title revokes the title that the
+    account is playing. These are the requests of the player page: it reports `stopped` at the end of a title, admits
+    the next title after a click, and then reports `stopped` for the finished title again. Closing the finished title's
+    tab sends the same report. The fault needs that report to take over 20 ms, so a proxy delays the head-end's
+    responses to the gateway by 25 ms.
     Expected: the account's only playing stream is not revoked.
     """
     account_count, response_delay_s = 5, 0.025

@@ -170,8 +170,7 @@ def test_link_revocations_cover_concurrent_start(start_cluster):
 
 
 def test_link_revocations_cover_resumed_stream(start_cluster):
-    """Checks that this does not happen: a playback that resumed an earlier stream through a URL keeps playing after
-    that URL is revoked.
+    """Regression: a playback that resumed an earlier stream through a URL keeps playing after that URL is revoked.
     Expected: the playback gets no segment 5 s after the revocation.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -187,8 +186,8 @@ def test_link_revocations_cover_resumed_stream(start_cluster):
 
 
 def test_link_revocations_refuse_title_listing(start_cluster):
-    """Checks that this does not happen: a revoked URL for the whole catalog still lists titles, including one that was
-    saved after the revocation.
+    """Regression: a revoked URL for the whole catalog still lists titles, including one that was saved after the
+    revocation.
     Expected: GET /links/TOKEN/titles gets HTTP 403.
     """
     cluster = start_cluster(group_size=3, spares=0)

@@ -1,9 +1,7 @@
 """An account's lists of positions and streams are complete and exact, or fail."""
 
 import collections
-import contextlib
 import shutil
-import socket
 import threading
 import time
 from urllib.parse import urljoin
@@ -32,6 +30,7 @@ from tests.support.players import Player
 from tests.support.polling import wait_until
 from tests.support.position_files import add_archived_positions
 from tests.support.tcp_proxies import relay_etcd_connection
+from tests.support.tcp_proxies import TcpRelay
 from tests.support.title_transfers import ingest_two_renditions, ingest_title
 from tests.support.wall_clock import install_wall_clock
 
@@ -165,31 +164,6 @@ def test_position_lists_are_complete_after_etcd_wipe(start_cluster):
     stop_event.set()
     assert counts["complete"], "no listing succeeded"
     assert not counts["empty"], dict(counts)
-
-
-class TcpRelay:
-    def __init__(self, target_port):
-        self.target_port, self.sockets = target_port, [socket.create_server(("127.0.0.1", 0))]
-        self.port = self.sockets[0].getsockname()[1]
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self):
-        with contextlib.suppress(OSError):
-            while True:
-                pair = [self.sockets[0].accept()[0], socket.create_connection(("127.0.0.1", self.target_port))]
-                self.sockets += pair
-                for direction in (pair, pair[::-1]):
-                    threading.Thread(target=self.copy_bytes, args=direction, daemon=True).start()
-
-    def copy_bytes(self, source, target):
-        with contextlib.suppress(OSError):
-            while content := source.recv(65536):
-                target.sendall(content)
-
-    def close_connections(self):
-        for connection in self.sockets:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
 
 
 @pytest.mark.isolated

@@ -1,6 +1,5 @@
 """`max_streams` revokes an account's oldest streams, whatever the clocks and faults."""
 
-import os
 import time
 
 import pytest
@@ -47,9 +46,7 @@ def test_stream_limits_revoke_older_stream_despite_clock_skew(start_cluster):
     )
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 60, 0.3, 1))
     cluster.kill_processes("headend-1")
-    os.environ["LD_PRELOAD"] = str(library)
-    cluster.start_processes("headend-1")
-    del os.environ["LD_PRELOAD"]
+    cluster.start_processes("headend-1", prefix=["env", f"LD_PRELOAD={library}"])
     for address in cluster.headend_addresses:
         wait_until(
             lambda: send_request(address, "POST", "/v1/streams", {"title": "film"}, cluster.token)[0] == 200,
@@ -141,9 +138,9 @@ def test_stream_limits_keep_order_with_late_group(start_cluster):
 
 
 def test_stream_limits_keep_order_of_retried_start(start_cluster):
-    """As record/start_clock_regresses_after_restart.py, but the backend's first attempt for the second stream comes 2
-    s before headend-0 is back. It repeats the request with `admission_id` and `age_ms`, as docs/accounts.md
-    advises. The clock restarts at the last stored start_epoch, and AdmitStream subtracts age_ms from that.
+    """As test_stream_limits_keep_order_after_owner_restart, but the backend's first attempt for the second stream comes
+    2 s before headend-0 is back. It repeats the request with `admission_id` and `age_ms`, as docs/accounts.md advises.
+    The clock restarts at the last stored start_epoch, and AdmitStream subtracts age_ms from that.
     Expected: the older stream is revoked, and the newer one plays.
     """
     REQUEST = {"title": "film", "account": "alice", "max_streams": 1}

@@ -97,9 +97,8 @@ def test_crowds_unpause_together_without_stall(start_cluster):
     )
     assert crowd and summarize_stalls(crowd + others)[0] == 0, "no stall before the unpause"
     unpause_time = time.monotonic() + 0.2
-    for index, player in enumerate(crowd):
-        delay_s = 0
-        threading.Thread(target=drain_pipe, args=(player.process.stdout, unpause_time + delay_s), daemon=True).start()
+    for player in crowd:
+        threading.Thread(target=drain_pipe, args=(player.process.stdout, unpause_time), daemon=True).start()
     time.sleep(22)
     (crowd_count, crowd_text), (other_count, other_text) = summarize_stalls(crowd), summarize_stalls(others)
     assert crowd_count + other_count == 0, f"premiere: {crowd_text}; other title: {other_text}"

@@ -128,9 +128,7 @@ def test_group_admission_works_after_owner_with_wrong_clock(start_cluster):
     )
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 20, 1, 1))
     cluster.kill_processes("headend-0")
-    os.environ["LD_PRELOAD"] = str(library)
-    cluster.start_processes("headend-0")
-    del os.environ["LD_PRELOAD"]
+    cluster.start_processes("headend-0", prefix=["env", f"LD_PRELOAD={library}"])
     for _ in range(5):
         wait_until(lambda: admit_stream(cluster)[0] == 200, "admission with the wrong clock", 20)
     exit_statuses = []
@@ -273,8 +271,8 @@ def test_group_admission_waits_for_stalled_viewers():
 @pytest.mark.isolated
 @pytest.mark.long
 def test_group_admission_continues_during_viewer_outage(start_cluster):
-    """Checks that this does not happen: 200 of a group's 225 viewers lose their network at once, as in an outage of
-    their access provider. No node has a fault.
+    """200 of a group's 225 viewers lose their network at once, as in an outage of their access provider. No node has a
+    fault.
     Expected: the group admits a new viewer every 0.5 s during the outage, and its status lists no two faulty slots.
     """
     viewer_count, outage_count, duration_s = 225, 3, 1200
@@ -310,8 +308,7 @@ def test_group_admission_continues_during_viewer_outage(start_cluster):
 @pytest.mark.isolated
 @pytest.mark.slow
 def test_group_admission_continues_during_outage_of_all_viewers(start_cluster):
-    """Checks that this does not happen: all 225 viewers of a group lose their network at once, as in an outage of the
-    site's uplink. No node has a fault.
+    """All 225 viewers of a group lose their network at once, as in an outage of the site's uplink. No node has a fault.
     Expected: the group admits a new viewer every 0.5 s during the outage, and its status lists no two faulty slots.
     """
     viewer_count, outage_count, duration_s = 225, 3, 1200

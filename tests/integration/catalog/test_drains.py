@@ -167,8 +167,8 @@ def test_drains_report_refused_copy(start_cluster):
 
 
 def test_drains_report_dead_target(start_cluster):
-    """Checks that this does not happen: `groups drain --wait` neither ends nor names a cause while the only other
-    group has a dead node and no spare.
+    """Regression: `groups drain --wait` neither ends nor names a cause while the only other group has a dead node and
+    no spare.
     Expected: the command exits within 40 s, as `groups rebalance --wait` does after 30 s.
     """
     cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=0)

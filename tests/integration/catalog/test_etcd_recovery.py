@@ -148,12 +148,11 @@ def test_etcd_recovery_is_not_validated_by_stale_node(start_cluster):
     time.sleep(3)
     cluster.kill_processes("etcd-0", "headend-0", *nodes)
     restore_snapshot_data(cluster)
-    first_node = stale_node
-    cluster.start_processes("etcd-0", "headend-0", first_node)
+    cluster.start_processes("etcd-0", "headend-0", stale_node)
     poll_until(lambda: list_wrong_answers(cluster), 15, 1)
     time.sleep(5)
     wrong_answers = list_wrong_answers(cluster)
-    cluster.start_processes(*(name for name in nodes if name != first_node))
+    cluster.start_processes(*(name for name in nodes if name != stale_node))
     cluster.run("catalog", "restore")
     print("titles with all nodes running:", fetch_title_names(cluster))
     assert not wrong_answers, f"wrong_answers={wrong_answers}"
@@ -191,10 +190,8 @@ def read_operator_state(cluster):
 
 
 def test_etcd_recovery_keeps_operator_state(start_cluster):
-    """Checks that this does not happen: a wipe of etcd silently drops an acknowledged `titles prepare` and `nodes
-    retire`.
-    Expected: afterwards the title is still prepared, and the retired node, whose process still runs, is not a
-    spare.
+    """Regression: a wipe of etcd silently drops an acknowledged `titles prepare` and `nodes retire`.
+    Expected: afterwards the title is still prepared, and the retired node, whose process still runs, is not a spare.
     """
     expected = {"prepared": ["film"], "spares": []}
     cluster = start_cluster(group_size=3)
@@ -211,8 +208,7 @@ def test_etcd_recovery_keeps_operator_state(start_cluster):
 
 
 def test_etcd_recovery_keeps_acknowledged_preparation(start_cluster):
-    """Checks that this does not happen: a preparation that is acknowledged while its title's group is down does not
-    survive a loss of etcd.
+    """Regression: a preparation that is acknowledged while its title's group is down does not survive a loss of etcd.
     Expected: the request fails, or the title is still prepared when the group has returned.
     """
     cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=0)

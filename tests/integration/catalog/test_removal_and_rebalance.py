@@ -95,8 +95,8 @@ def test_removal_and_rebalance_end_within_timeout(start_cluster):
 
 
 def test_removal_and_rebalance_end_after_power_loss(start_cluster):
-    """Checks that this does not happen: `groups remove` neither ends nor names a cause if a power loss has left one
-    node of the drained group of four dead.
+    """Regression: `groups remove` neither ends nor names a cause if a power loss has left one node of the drained group
+    of four dead.
     Expected: the command exits within 35 s.
     """
     cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
@@ -126,8 +126,8 @@ def test_removal_and_rebalance_succeed_after_drain(start_cluster):
 
 
 def test_removal_and_rebalance_continue_after_etcd_wipe(start_cluster):
-    """Checks that this does not happen: after a wipe of etcd, a running `groups rebalance --wait` prints that the
-    groups are balanced, although they are not.
+    """Regression: after a wipe of etcd, a running `groups rebalance --wait` prints that the groups are balanced,
+    although they are not.
     Expected: when the command succeeds, the new group has at least 9 of the 20 titles.
     """
     cluster = start_cluster(group_size=3, spares=3, gateways=0, link_mbit=20)

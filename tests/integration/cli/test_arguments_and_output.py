@@ -34,8 +34,7 @@ def test_empty_group_is_refused(start_cluster):
     Expected: exit status 2 for an invalid argument, as for an empty TITLE or a GROUP that is no number.
     """
     cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=0)
-    argument = ""
-    results = [cluster.attempt("groups", "drain", argument, "--wait"), cluster.attempt("groups", "remove", argument)]
+    results = [cluster.attempt("groups", "drain", "", "--wait"), cluster.attempt("groups", "remove", "")]
     time.sleep(1)
     groups = [group["group"] for group in poll_status(cluster)["groups"]]
     assert [result.returncode for result in results] == [2, 2] and groups == [

@@ -25,8 +25,8 @@ def list_spares(cluster):
 
 
 def test_configuration_reports_shared_failure_domain(start_cluster):
-    """Checks that this does not happen: without `failure_domain`, `groups add` gives all slots of a group to nodes of
-    one machine, and nothing says so.
+    """Regression: without `failure_domain`, `groups add` gives all slots of a group to nodes of one machine, and
+    nothing says so.
     Expected: the command fails, or its output, `status` or the head-end's log mentions the shared host or failure
     domain.
     """
@@ -34,8 +34,7 @@ def test_configuration_reports_shared_failure_domain(start_cluster):
     spares = list_spares(cluster)
     cluster.kill_processes(*spares)
     for name in spares:
-        setting = ""
-        replace_in_config(cluster, name, f"failure_domain = 'local-{name}'", setting)
+        replace_in_config(cluster, name, f"failure_domain = 'local-{name}'", "")
     cluster.start_processes(*spares)
     time.sleep(8)
     has_exited = any(child.poll() is not None for child in cluster.children)  # The setting may have become mandatory.
@@ -146,8 +145,7 @@ def test_configuration_check_rejects_invalid_files():
 
 @pytest.mark.isolated
 def test_configuration_check_rejects_invalid_addresses():
-    """Checks that this does not happen: `--check` still accepts values with which a daemon refuses to start, or can
-    never work (operations 12).
+    """Regression: `--check` accepts values with which a daemon refuses to start, or can never work.
     Expected: `--check` exits 1 for each mistake.
     """
     valid_settings = {

@@ -220,7 +220,7 @@ def test_headend_faults_do_not_change_count_of_added_groups(start_cluster):
 
 @pytest.mark.slow
 def test_headend_faults_are_absent_after_cluster_up(start_cluster):
-    """Commit e9ef29b asks every head-end only if the command forms a group. The cluster restarts up to 20 times.
+    """`cluster up` restarts an existing cluster up to 20 times.
     Expected: when the command returns, each head-end lists every group as `full`.
     """
     cluster = start_cluster(groups=5, group_size=3, headends=3, gateways=0)

@@ -12,7 +12,6 @@ import pytest
 from tests.support.api_calls import (
     call_headend,
     call_required_headend,
-    fail_nodes,
     get_metric,
     get_node,
     get_redundancy,
@@ -54,7 +53,8 @@ def test_maintenance_keeps_slot_from_duplicate_name(start_cluster):
     wait_for_redundancy(cluster, 1)
     node_id = get_node(cluster, "node-1")["node_id"]
     cluster.run("nodes", "maintenance", "node-1")
-    fail_nodes(cluster, "node-1")
+    cluster.kill_processes("node-1")
+    time.sleep(4)  # The duplicate repeats its registration meanwhile.
     cluster.start_processes("node-1")
     time.sleep(4)
     has_slot = get_node(cluster, "node-1")["node_id"] == node_id

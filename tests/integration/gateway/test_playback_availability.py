@@ -1,7 +1,6 @@
 """An admitted playback gets its segments through faults and changes."""
 
 import itertools
-import os
 import re
 import signal
 import subprocess
@@ -60,8 +59,7 @@ def test_playback_availability_holds_for_quality_change_after_address_change(sta
 
 
 def test_playback_availability_holds_without_etcd(start_cluster):
-    """Checks that this does not happen: while etcd is down, a gateway admits and resumes no playback, although the
-    head-end admits viewers.
+    """Regression: while etcd is down, a gateway admits and resumes no playback, although the head-end admits viewers.
     Expected: an existing link starts a playback, and resumes a paused stream that has its reservation.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -335,7 +333,7 @@ def test_playback_availability_holds_with_large_subtitles(start_cluster, variant
     Expected: the first playback's master playlist arrives within 5 s. Variant "switch": two renditions, and a
     change of quality after 20 s, whose segment must arrive within 5 s.
     """
-    track_count = int(os.environ.get("track_count", 40))
+    track_count = 40
     is_switch = variant == "switch"
     cluster = start_cluster()
     ingest_subtitled_title(cluster, "film", 2 if is_switch else 6, track_count)
@@ -396,8 +394,8 @@ def test_playback_availability_holds_with_audio_of_top_rendition(start_cluster):
 
 
 def test_playback_availability_is_limited_to_playback_rate(start_cluster):
-    """Checks that this does not happen: on a gateway without spare capacity, a player that reads four positions gets
-    four times the guaranteed rate.
+    """Regression: on a gateway without spare capacity, a player that reads four positions gets four times the
+    guaranteed rate.
     Expected: after the allowance of its seeks, at most twice the segments of real time.
     """
     warm_up_s, duration_s = 8, 16

@@ -29,14 +29,12 @@ def test_playback_keeps_pause_after_gateway_death(start_cluster):
     later.
     Expected (docs/players.md): it keeps its reservation for a minute after its media, and gets its next segment.
     """
-    delay_s = 0
     cluster = start_cluster({"headend.admission.reconnect_grace_s": 4}, group_size=3, spares=0)
     ingest_two_renditions(cluster, "film", 20)
     replacement = generate_film(cluster, "replacement.mp4", 10, 0.2, 2)
     for _ in range(2):
         playback = start_playback(cluster, "film")
         playback.fetch_required_file("0/0/0.m4s")
-    time.sleep(delay_s)
     cluster.kill_processes("gateway-0")
     cluster.start_processes("gateway-0")
     ingest_title(cluster, "film", replacement, "--replace")

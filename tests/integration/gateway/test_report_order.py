@@ -121,8 +121,7 @@ def test_report_order_keeps_stop_after_two_late_reports(start_cluster):
 
 @pytest.mark.isolated
 def test_report_order_delays_no_request_behind_stop(start_cluster):
-    """Checks that this does not happen: the nodes stop answering before a `stopped` report, and a request for a
-    playlist waits behind that report.
+    """The nodes stop answering before a `stopped` report, and a request for a playlist waits behind that report.
     Expected: both get 503 within 30 s, which is before a load balancer takes the gateway for failed.
     """
     cluster = start_cluster(group_size=3, spares=0)

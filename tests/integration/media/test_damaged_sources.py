@@ -101,8 +101,7 @@ def test_damaged_sources_with_truncated_segment_are_reported(start_cluster):
 
 
 def test_damaged_sources_with_zeroed_range_are_reported(start_cluster):
-    """Checks that this does not happen: mPEG-PS and ASF files with 16 KiB of zeros are still saved without those
-    frames, and without a message (M22).
+    """Regression: MPEG-PS and ASF files with 16 KiB of zeros are saved without those frames, and without a message.
     Expected: ingest refuses each file, or warns.
     """
     zeroed_size = 16384
@@ -123,8 +122,7 @@ def test_damaged_sources_with_zeroed_range_are_reported(start_cluster):
 
 
 def test_damaged_sources_in_nut_are_reported(start_cluster):
-    """Checks that this does not happen: ingest saves a NUT file that is truncated inside an AAC frame, with exit
-    status 0 and no warning.
+    """Regression: ingest saves a NUT file that is truncated inside an AAC frame, with exit status 0 and no warning.
     Expected: ingest refuses the file, which has lost half of the film, or warns.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -167,6 +165,7 @@ def test_damaged_sources_in_matroska_are_reported(start_cluster):
     film.write_bytes(data)
     is_saved, output = attempt_ingest(cluster, film)
     if not is_saved or "warning" in output:
+        assert "corrupt" in output
         return
     frame_count = len(HlsTitle(cluster, "film").list_video_packets())
     assert frame_count == 500, f"frame_count={frame_count} output={output!r}"
@@ -231,8 +230,9 @@ def test_damaged_sources_with_corrupt_decode_time_stay_synchronized(start_cluste
 
 
 def test_damaged_sources_exclude_complete_segments(start_cluster):
-    """That muxer restarts the continuity counters in each segment. The packages have H.264 with open GOPs, or a
-    variable frame rate with a still picture of 0.4 s before a keyframe and no audio.
+    """Regression: complete HLS packages from FFmpeg's segment muxer are refused as truncated. Version 0.2.0 saves them.
+    That muxer restarts the continuity counters in each segment. The packages have H.264 with open GOPs, or a variable
+    frame rate with a still picture of 0.4 s before a keyframe and no audio.
     Expected: ingest saves each package.
     """
     sources = {
@@ -258,8 +258,8 @@ def test_damaged_sources_exclude_complete_segments(start_cluster):
 
 
 def test_damaged_sources_exclude_padded_asf(start_cluster):
-    """Checks that this does not happen: a complete ASF file with packets of 64 KiB is refused as corrupt, because
-    zeros pad them. Version 0.2.0 saves it.
+    """Regression: a complete ASF file with packets of 64 KiB is refused as corrupt, because zeros pad them. Version
+    0.2.0 saves it.
     Expected: ingest saves the file.
     """
     cluster = start_cluster(group_size=3, spares=0)

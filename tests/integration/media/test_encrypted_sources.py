@@ -208,8 +208,7 @@ def test_encrypted_sources_with_sample_aes_are_reported(start_cluster):
 
 
 def test_encrypted_sources_exclude_data_streams(start_cluster):
-    """Checks that this does not happen: a clear MPEG-TS recording also has a data stream of type 0xC2 (ATSC A/90
-    synchronous data, in PES packets).
+    """A clear MPEG-TS recording also has a data stream of type 0xC2 (ATSC A/90 synchronous data, in PES packets).
     Expected: ingest saves the film.
     """
     pmt_pid, data_pid, stream_type = 0x1000, 0x200, 0xC2

@@ -90,10 +90,9 @@ def test_package_manifests_with_part_without_audio_are_reported(start_cluster):
     assert not is_saved or "warning" in output, repr(output)
 
 
-@pytest.mark.isolated
 def test_package_manifests_give_no_rendition_for_alternate_video(start_cluster):
     """The gateway lists both as variants, so a player switches between the two contents as its bandwidth changes.
-    Expected: each variant has the main video, or ingest refuses the package or warns.
+    Expected: each variant has the main video.
     """
     cluster = start_cluster(group_size=3, spares=0)
     text = '<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="static" mediaPresentationDuration="PT4S"><Period>'
@@ -106,12 +105,11 @@ def test_package_manifests_give_no_rendition_for_alternate_video(start_cluster):
         )
     video.with_name("manifest.mpd").write_text(text + "</Period></MPD>")
     is_saved, output = attempt_ingest(cluster, video.with_name("manifest.mpd"))
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     title, (_, main_digest) = HlsTitle(cluster, "film"), list_packets(video.with_name("main.mp4"), "v:0")[0]
     variant_count = len(title.playback.list_variants())
     has_main_video = [title.list_video_packets(index)[0][1] == main_digest for index in range(variant_count)]
-    assert all(has_main_video), f"has_main_video={has_main_video} and no warning"
+    assert all(has_main_video), f"has_main_video={has_main_video}"
 
 
 def test_package_manifests_allow_audio_variant_without_codecs(start_cluster):
@@ -124,11 +122,10 @@ def test_package_manifests_allow_audio_variant_without_codecs(start_cluster):
     for name, codec in (("v", "copy"), ("a", "libopus")):
         segment_options = f"-hls_segment_type fmp4 -hls_fmp4_init_filename {name}.mp4"
         run_ffmpeg(cluster, f"-i source.mp4 -map 0:{name} -c {codec} {HLS_OPTIONS} {segment_options} film/{name}.m3u8")
-    codecs = ""
     (cluster.directory / "film/master.m3u8").write_text(
         '#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="English",DEFAULT=YES,URI="a.m3u8"\n'
         '#EXT-X-STREAM-INF:BANDWIDTH=700000,RESOLUTION=160x90,AUDIO="audio"\nv.m3u8\n'
-        f'#EXT-X-STREAM-INF:BANDWIDTH=64000,AUDIO="audio"{codecs}\na.m3u8\n'
+        '#EXT-X-STREAM-INF:BANDWIDTH=64000,AUDIO="audio"\na.m3u8\n'
     )
     is_saved, output = attempt_ingest(cluster, cluster.directory / "film/master.m3u8")
     has_audio = is_saved and bool(HlsTitle(cluster, "film").list_media_uris("AUDIO"))
@@ -215,11 +212,10 @@ def format_set(set_id, kind, role, file_name):
     )
 
 
-@pytest.mark.isolated
 def test_package_manifests_match_tracks_across_periods(start_cluster):
     """Both periods have an English main track (id 1) and an English commentary (id 2). The second lists the commentary
     first.
-    Expected: the main track has the main audio of both periods, or ingest refuses the package or warns.
+    Expected: the main track has the main audio of both periods.
     """
     cluster = start_cluster(group_size=3, spares=0)
     directory = cluster.directory / "film"
@@ -234,8 +230,7 @@ def test_package_manifests_match_tracks_across_periods(start_cluster):
         text += f'<Period duration="PT4S">{"".join(reversed(sets) if period else sets)}</Period>'
     (directory / "manifest.mpd").write_text(text + "</MPD>")
     is_saved, output = attempt_ingest(cluster, directory / "manifest.mpd")
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     served_digests = {digest for _, digest in HlsTitle(cluster, "film").list_audio_packets()}
     packet_counts = {
         role: sum(digest in served_digests for _, digest in list_packets(directory / f"audio-{role}-1.mp4", "a:0"))
@@ -301,7 +296,7 @@ def test_package_manifests_stay_within_memory_limit(start_cluster):
 
 def test_package_manifests_may_round_durations(start_cluster):
     """Playlists before version 3 must have integer durations. Each clip lasts 4.4 s, and its EXTINF values sum to 4.
-    Expected: no two video frames are under 20 ms or over 200 ms apart, or ingest refuses the package or warns.
+    Expected: no two video frames are under 20 ms or over 200 ms apart.
     """
     cluster = start_cluster(group_size=3, spares=0)
     entries = []
@@ -311,8 +306,7 @@ def test_package_manifests_may_round_durations(start_cluster):
     body = "#EXT-X-DISCONTINUITY\n".join(entries)
     clip.with_name("index.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:4\n{body}#EXT-X-ENDLIST\n")
     is_saved, output = attempt_ingest(cluster, clip.with_name("index.m3u8"))
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     times_s = [time_s for time_s, _ in HlsTitle(cluster, "film").list_video_packets()]
     irregular_count = sum(not 0.02 <= later_s - earlier_s <= 0.2 for earlier_s, later_s in zip(times_s, times_s[1:]))
     assert irregular_count == 0, f"irregular_count={irregular_count} last_time_s={times_s[-1]:.2f}"

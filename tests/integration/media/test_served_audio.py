@@ -42,9 +42,8 @@ def probe_audio(path, entries):
 
 
 def test_served_audio_has_longest_aac_format(start_cluster):
-    """Checks that this does not happen: an MP4 file has two AAC sample descriptions: 2 s of mono at 22.05 kHz, then 20
-    s of 5.1 at 48 kHz.
-    Expected (docs/media.md): the track has the format that lasts longest, or ingest refuses the file.
+    """An MP4 file has two AAC sample descriptions: 2 s of mono at 22.05 kHz, then 20 s of 5.1 at 48 kHz.
+    Expected (docs/media.md): the track has the format that lasts longest.
     """
     cluster = start_cluster(group_size=3, spares=0)
     directory = cluster.directory
@@ -68,8 +67,7 @@ def test_served_audio_has_longest_aac_format(start_cluster):
     last_frame = probe_audio(source, "frame=channels")["frames"][-1]
     assert last_frame["channels"] == 6, f"the source ends with {last_frame}"
     is_saved, output = attempt_ingest(cluster, source)
-    if not is_saved:
-        return
+    assert is_saved, output
     cluster.run("export", "film", "-o", directory / "exported")
     channel_count = probe_audio(directory / "exported", "frame=channels")["frames"][-1]["channels"]
     assert channel_count == 6, f"channel_count={channel_count} after: {output}"
@@ -107,7 +105,7 @@ def measure_tone_duration(path):
 
 def test_served_audio_follows_aac_format_change(start_cluster):
     """Each half of the film has a 1,000 Hz tone of 4 s.
-    Expected: the HLS audio has 8 s of that tone, as the source does, or ingest refuses the file.
+    Expected: the HLS audio has 8 s of that tone, as the source does.
     """
     cluster = start_cluster(group_size=3, spares=0)
     for index, audio_format in enumerate(["-ar 48000 -ac 2", "-ar 24000 -ac 1"]):
@@ -117,8 +115,7 @@ def test_served_audio_follows_aac_format_change(start_cluster):
     run_ffmpeg(cluster, "-f concat -i parts.txt -c copy film.ts")
     assert measure_tone_duration(cluster.directory / "film.ts") >= 7.5, "the source lacks the tone"
     is_saved, output = attempt_ingest(cluster, cluster.directory / "film.ts")
-    if not is_saved:
-        return
+    assert is_saved, output
     title = HlsTitle(cluster, "film")
     tone_duration_s = measure_tone_duration(title.download_track(title.list_media_uris("AUDIO")[0]))
     assert tone_duration_s >= 7.5, f"tone_duration_s={tone_duration_s}"

@@ -49,6 +49,7 @@ def test_served_video_omits_frames_hidden_by_edit_list(start_cluster):
     assert len(source_hashes) == 200, f"the source shows {len(source_hashes)} frames"
     is_saved, output = attempt_ingest(cluster, film)
     if not is_saved or "warning" in output:
+        assert "frames that the source hides" in output
         return
     packets = HlsTitle(cluster, "film").list_video_packets()
     assert packets, "HLS has no decodable frame"
@@ -57,10 +58,9 @@ def test_served_video_omits_frames_hidden_by_edit_list(start_cluster):
 
 
 def test_served_video_decodes_from_start_time_with_absolute_offsets(start_cluster):
-    """Checks that this does not happen: the output of `play --from` is undecodable for fragmented MP4 with absolute
-    data offsets, which is FFmpeg's default.
-    Expected: the output from 4.5 s of a film of 8 s has the source's last 100 frames, or ingest refuses the file or
-    warns.
+    """Regression: the output of `play --from` is undecodable for fragmented MP4 with absolute data offsets, which is
+    FFmpeg's default.
+    Expected: the output from 4.5 s of a film of 8 s has the source's last 100 frames.
     """
     cluster = start_cluster(group_size=3, spares=0)
     flags = "frag_keyframe+empty_moov" + ("")
@@ -69,8 +69,7 @@ def test_served_video_decodes_from_start_time_with_absolute_offsets(start_cluste
         cluster.directory / "played.mp4",
     )
     is_saved, output = attempt_ingest(cluster, film)
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     cluster.run("play", "film", "--from", 4.5, "-o", output_path)
     source_hashes = {digest for _, digest in list_packets(film, "v:0")}
     frame_count = sum(digest in source_hashes for _, digest in list_packets(output_path, "v:0"))
@@ -83,15 +82,14 @@ def remove_repeated_parameter_sets(frames):
 
 def test_served_video_has_parameter_sets_from_start_time(start_cluster):
     """The init segment has only the PAT and the PMT. The same title decodes over HLS.
-    Expected: the output from 4 s of a film of 6 s has 50 decodable frames, or ingest refuses the file or warns.
+    Expected: the output from 4 s of a film of 6 s has 50 decodable frames.
     """
     cluster = start_cluster(group_size=3, spares=0)
     film = encode_noise(cluster, "film.ts", 6)
     rewrite_video_pes(film, film, remove_repeated_parameter_sets)
     assert len(list_packets(film, "v:0")) == 150, "the source does not decode"
     is_saved, output = attempt_ingest(cluster, film)
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     cluster.run("play", "film", "--from", 4.5, "-o", cluster.directory / "played.ts")
     frame_count = len(list_packets(cluster.directory / "played.ts", "v:0"))
     assert frame_count >= 50, f"frame_count={frame_count}"
@@ -106,6 +104,7 @@ def test_served_video_decodes_from_raw_yuv(start_cluster):
     film = encode_noise(cluster, "film.avi", 2, options=f"-c:v rawvideo -pix_fmt {pixel_format} -c:a pcm_s16le")
     is_saved, output = attempt_ingest(cluster, film)
     if not is_saved or "warning" in output:
+        assert "rawvideo" in output
         return
     cluster.run("export", "film", "-o", cluster.directory / "export.mov")
     source_digests = {digest for _, digest in list_packets(film, "v:0")}
@@ -164,8 +163,7 @@ def test_served_video_decodes_with_unaligned_pes(start_cluster):
 
 
 def test_served_video_keeps_pictures_of_open_gops(start_cluster):
-    """Checks that this does not happen: an MP4 edit list cuts H.264 with open GOPs. FFmpeg shows every frame of the
-    file correctly.
+    """An MP4 edit list cuts H.264 with open GOPs. FFmpeg shows every frame of the file correctly.
     Expected: the title has each of those pictures.
     """
     edits_ms = [(0, 3000), (9000, 4000), (18600, 5000)]
@@ -203,11 +201,10 @@ def test_served_video_keeps_pictures_of_open_gops(start_cluster):
 @pytest.mark.slow
 @pytest.mark.parametrize("variant", ["default", "large", "page", "dash"])
 def test_served_video_of_slide_show_has_short_segments(start_cluster, variant):
-    """Checks that this does not happen: a slide show with audio has a keyframe and 1 s of motion every 10 s, and a
-    still picture between (B-frames, VFR).
+    """A slide show with audio has a keyframe and 1 s of motion every 10 s, and a still picture between (B-frames, VFR).
     Expected: no video segment is much longer than a GOP. Variant "page": the page must also start within 30 s at 25
-    Mbit/s (Selenium). Variant "dash": with DASH. Variant "large": each transition has about 1.5 MB, as in HD, so
-    the film has about 1.2 Mbit/s.
+    Mbit/s (Selenium). Variant "dash": with DASH. Variant "large": each transition has about 1.5 MB, as in HD, so the
+    film has about 1.2 Mbit/s.
     """
     noise, quality = ("noise=alls=30:allf=t,", "-qp 8") if variant == "large" else ("", "")
     cluster = start_cluster(group_size=3, spares=0)

@@ -10,10 +10,10 @@ from tests.support.title_transfers import attempt_ingest, ingest_title
 
 
 def test_subtitle_files_keep_language_when_named(start_cluster):
-    """Checks that this does not happen: an explicit subtitle file loses the language that version 0.2.0 took from its
-    name, without a warning.
-    Expected: `ingest film.mp4 other.English.Signs.srt --title NAME` gives the track the language "en", as the same
-    tags do after the film's own stem.
+    """Regression: an explicit subtitle file loses the language that version 0.2.0 took from its name, without a
+    warning.
+    Expected: `ingest film.mp4 other.English.Signs.srt --title NAME` gives the track the language "en", as the same tags
+    do after the film's own stem.
     """
     languages = {"Rus": "ru", "Fre.forced": "fr", "English.Signs": "en", "EN.Signs": "en", "en.Director.Cut": "en"}
     wrong_languages = {}
@@ -123,8 +123,8 @@ def test_subtitle_files_take_no_language_from_film_name(start_cluster):
 
 
 def test_subtitle_files_keep_bracketed_cues(start_cluster):
-    """Checks that this does not happen: subRip text in braces or angle brackets is removed, and a cue that has only
-    such text is dropped without a message.
+    """Regression: SubRip text in braces or angle brackets is removed, and a cue that has only such text is dropped
+    without a message.
     Expected: every cue keeps its words, or ingest warns about the cues.
     """
     texts = ["Hello", "{laughs}", "<Door slams>", "He said <never again> and left"]
@@ -139,7 +139,8 @@ def test_subtitle_files_keep_bracketed_cues(start_cluster):
 
 
 def test_subtitle_files_match_decomposed_names(start_cluster):
-    """Both names look the same. Files copied from macOS often have decomposed names (NFD).
+    """A subtitle file's name is in another Unicode normalization form than the film's, so both look the same. Files
+    copied from macOS often have decomposed names (NFD).
     Expected: one subtitle track, or a message that names the file.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -180,7 +181,7 @@ def test_subtitle_files_follow_hls_discontinuity(start_cluster):
     """The package joins two clips of 8 s that FFmpeg packaged with subtitles. FFmpeg writes no X-TIMESTAMP-MAP. By RFC
     8216 3.5, its absence maps cue time 0 to MPEG-TS time 0. The cue at 3 s of the second clip is shown during the
     first clip.
-    Expected: that cue starts at 11 s, or ingest refuses the package or warns.
+    Expected: that cue starts at 11 s.
     """
     master_playlist = """#EXTM3U
 #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="English",LANGUAGE="en",URI="joined_vtt.m3u8"
@@ -202,10 +203,9 @@ joined.m3u8
         path.write_text(path.read_text().replace("WEBVTT", "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:0"))
     (directory / "master.m3u8").write_text(master_playlist)
     is_saved, output = attempt_ingest(cluster, directory / "master.m3u8")
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     start_times = {text: start_s for start_s, text in HlsTitle(cluster, "film").list_cues()}
-    assert abs(start_times.get("second", 0) - 11) < 0.2, f"start_times={start_times} and no warning"
+    assert abs(start_times.get("second", 0) - 11) < 0.2, f"start_times={start_times}"
 
 
 def test_subtitle_files_report_malformed_cues(start_cluster):
@@ -246,17 +246,15 @@ def test_subtitle_files_report_malformed_cues(start_cluster):
 
 def test_subtitle_files_use_frame_rate_for_microdvd(start_cluster):
     """Beside a film of 25 frames/s, each cue is 4.3% late, which is 154 s after one hour.
-    Expected: the cue of frame 1000 starts at 40 s, or ingest warns about the file.
+    Expected: the cue of frame 1000 starts at 40 s.
     """
     cluster = start_cluster(group_size=3, spares=0)
     film = encode_noise(cluster, "films/film.mp4", 46)
-    header = ""
-    film.with_name("film.en.sub").write_text(header + "{25}{50}First\n{500}{525}Second\n{1000}{1025}Third\n")
+    film.with_name("film.en.sub").write_text("{25}{50}First\n{500}{525}Second\n{1000}{1025}Third\n")
     is_saved, output = attempt_ingest(cluster, film)
-    if "film.en.sub" in output:
-        return
+    assert is_saved, output
     start_s, _ = HlsTitle(cluster, "film").list_cues()[-1]
-    assert abs(start_s - 40) < 0.1, f"start_s={start_s} and no warning"
+    assert abs(start_s - 40) < 0.1, f"start_s={start_s}"
 
 
 def test_subtitle_files_are_found_beside_other_files(start_cluster):

@@ -50,7 +50,7 @@ def test_synchronization_holds_across_hls_discontinuities(start_cluster):
     """The package joins 20 clips that FFmpeg packaged, with unchanged EXTINF values. As usual, each clip's audio is a
     fraction of a frame longer than its video. Within a discontinuity sequence, the timestamps of both playlists are
     synchronized.
-    Expected: in the last clip, the audio is within 0.1 s of its video, or ingest refuses the package or warns.
+    Expected: in the last clip, the audio is within 0.1 s of its video.
     """
     clip_count = 20
     master_playlist = """#EXTM3U
@@ -76,11 +76,10 @@ v.m3u8
         (directory / f"{stream}.m3u8").write_text(f"{header}{body}#EXT-X-ENDLIST\n")
     (directory / "master.m3u8").write_text(master_playlist)
     is_saved, output = attempt_ingest(cluster, directory / "master.m3u8")
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     title = HlsTitle(cluster, "film")
     audio_delay_s = measure_audio_delay(clip, title.list_video_packets(), title.list_audio_packets())
-    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f} and no warning"
+    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f}"
 
 
 def list_ac3_packets(path):
@@ -91,8 +90,7 @@ def list_ac3_packets(path):
 
 def test_synchronization_holds_in_joined_program_streams(start_cluster):
     """The file joins 20 VOB clips. Each clip's AC-3 audio is 16 ms longer than its video, because it has whole frames.
-    Expected: in the export, the last clip's audio is within 0.1 s of its video, or ingest refuses the file or
-    warns.
+    Expected: in the export, the last clip's audio is within 0.1 s of its video.
     """
     clip_count = 20
     cluster = start_cluster(group_size=3, spares=0)
@@ -101,20 +99,19 @@ def test_synchronization_holds_in_joined_program_streams(start_cluster):
             clip = encode_noise(cluster, "clip.vob", 2, index + 1, "-c:v mpeg2video -q:v 4 -c:a ac3")
             film.write(clip.read_bytes())
     is_saved, output = attempt_ingest(cluster, film.name)
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     export = cluster.directory / "export.mp4"
     cluster.run("export", "film", "-o", export)
     video_offset_s = list_time_offsets(list_packets(clip, "v:0"), list_packets(export, "v:0"))[-10]
     audio_delay_s = list_time_offsets(list_ac3_packets(clip), list_ac3_packets(export))[-10] - video_offset_s
-    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f} and no warning"
+    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f}"
 
 
 def test_synchronization_holds_with_different_time_origins(start_cluster):
     """The film's audio starts 0.6 s before its video. The low variant has both tracks, and the high variant only
     video, with the same timestamps. Each rendition is shifted to start at 0, and the gateway combines the high
     video with the low variant's audio.
-    Expected: in both variants the audio is within 0.1 s of the video, or ingest refuses the package or warns.
+    Expected: in both variants the audio is within 0.1 s of the video.
     """
     master_playlist = """#EXTM3U
 #EXT-X-STREAM-INF:BANDWIDTH=500000,RESOLUTION=160x90
@@ -133,21 +130,20 @@ high.m3u8
     run_ffmpeg(cluster, f"-copyts -i source.ts -c copy -an {HLS_OPTIONS} film/high.m3u8")
     (cluster.directory / "film/master.m3u8").write_text(master_playlist)
     is_saved, output = attempt_ingest(cluster, cluster.directory / "film/master.m3u8")
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     title = HlsTitle(cluster, "film")
     audio_packets = title.list_audio_packets()
     delays_s = [
         round(measure_audio_delay(cluster.directory / "source.ts", title.list_video_packets(index), audio_packets), 3)
         for index in range(2)
     ]
-    assert max(map(abs, delays_s)) < 0.1, f"delays_s={delays_s} and no warning"
+    assert max(map(abs, delays_s)) < 0.1, f"delays_s={delays_s}"
 
 
 def test_synchronization_holds_in_spliced_ts(start_cluster):
     """The file is the concatenation of 20 clips from FFmpeg. As usual, each clip's audio is a fraction of a frame
     longer than its video.
-    Expected: over HLS, the last clip's audio is within 0.1 s of its video, or ingest refuses the file or warns.
+    Expected: over HLS, the last clip's audio is within 0.1 s of its video.
     """
     clip_count = 20
     cluster = start_cluster(group_size=3, spares=0)
@@ -156,11 +152,10 @@ def test_synchronization_holds_in_spliced_ts(start_cluster):
             clip = encode_noise(cluster, "clip.ts", 4, seed=index + 1)
             film.write(clip.read_bytes())
     is_saved, output = attempt_ingest(cluster, film.name)
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     title = HlsTitle(cluster, "film")
     audio_delay_s = measure_audio_delay(clip, title.list_video_packets(), title.list_audio_packets())
-    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f} and no warning"
+    assert abs(audio_delay_s) < 0.1, f"audio_delay_s={audio_delay_s:.3f}"
 
 
 def test_synchronization_follows_ts_audio_timestamps(start_cluster):
@@ -194,7 +189,7 @@ def set_timestamp_bit(data):
             index = offset + (5 + data[offset + 4] if data[offset + 3] & 0x20 else 4) + 11
             if not data[index] & 0x20:
                 return data[:index] + bytes([data[index] | 0x20]) + data[index + 1 :]
-    raise RuntimeError("setup failed: no audio PTS lacks bit 19")
+    raise AssertionError("no audio PTS lacks bit 19")
 
 
 def test_synchronization_holds_after_step_in_one_track(start_cluster):
@@ -227,13 +222,12 @@ def test_synchronization_holds_after_step_in_one_track(start_cluster):
 def test_synchronization_holds_with_negative_matroska_times(start_cluster):
     """The times of those frames are guessed from 0 upward, and the next 0.5 s of frames are then presented at one
     instant.
-    Expected: consecutive frames stay 40 ms apart, or ingest refuses the file or warns.
+    Expected: consecutive frames stay 40 ms apart.
     """
     cluster = start_cluster(group_size=3, spares=0)
     options = "-avoid_negative_ts disabled -output_ts_offset -0.5"
     is_saved, output = attempt_ingest(cluster, encode_noise(cluster, "film.mkv", 8, options=options))
-    if not is_saved or "warning" in output:
-        return
+    assert is_saved, output
     times_s = [time_s for time_s, _ in HlsTitle(cluster, "film").list_video_packets()]
     assert len(times_s) >= 180, f"frame_count={len(times_s)}"
     wrong_interval_count = sum(abs(later - earlier - 0.04) > 0.005 for earlier, later in zip(times_s, times_s[1:]))

@@ -128,8 +128,7 @@ def test_fault_reporting_shows_dead_headend(start_cluster):
 
 
 def test_fault_reporting_counts_no_old_playback_of_dead_gateway(start_cluster):
-    """Checks that this does not happen: gateway-0 dies, gateway-1 takes its four playbacks over, and they stop. Later
-    gateway-1 stops too.
+    """gateway-0 dies, gateway-1 takes its four playbacks over, and they stop. Later gateway-1 stops too.
     Expected: the status counts no stalled viewer, since no viewer exists.
     """
     cluster = start_cluster(group_size=3, gateways=2)
@@ -154,8 +153,7 @@ def test_fault_reporting_counts_no_old_playback_of_dead_gateway(start_cluster):
 
 @pytest.mark.slow
 def test_fault_reporting_logs_stream_after_owner_restart(start_cluster):
-    """Checks that this does not happen: a viewer that vanishes gets no `stream_ended` record if its group's owner
-    restarts in the next 40 s.
+    """Regression: a viewer that vanishes gets no `stream_ended` record if its group's owner restarts in the next 40 s.
     Expected: "Each stream leaves a log record when it ends" (docs/monitoring.md), with `end` = `lost`.
     """
 

@@ -233,6 +233,7 @@ def test_key_rotation_tolerates_owner_with_old_keys(start_cluster):
     assert poll_status(cluster)["groups"][0]["owner"] == "headend-0", "headend-0 owns the group"
     for step in (["add"], ["activate", 2]):
         change_keys(cluster, *step)
+    time.sleep(2)  # An admission would succeed until the owner has missed the heartbeats with the new key.
     poll_until(lambda: admit_viewer(cluster.token)[0] == 200, 20, 0.5)
     response = admit_viewer(cluster.token)
     assert response[0] == 200, format_response(*response)

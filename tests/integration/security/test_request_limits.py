@@ -44,6 +44,7 @@ def test_anonymous_body_is_refused_before_it_is_sent(start_cluster: StartCluster
             assert connection.recv(100).startswith(b"HTTP/1.1 413")
 
 
+@pytest.mark.isolated
 def test_idle_connections_displace_no_viewer(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=4, spares=0, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
@@ -60,6 +61,7 @@ def test_idle_connections_displace_no_viewer(start_cluster: StartCluster, make_f
         earlier_playback.assert_ends_without_stall()
 
 
+@pytest.mark.isolated
 @pytest.mark.parametrize("first_bytes", [b"GET /healthz HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x10\x00"])
 def test_backlog_of_active_anonymous_connections_drains_at_once(
     start_cluster: StartCluster, first_bytes: bytes

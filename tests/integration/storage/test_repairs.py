@@ -147,11 +147,10 @@ def test_repairs_recreate_empty_layer(start_cluster):
 
 @pytest.mark.parametrize("variant", ["default", pytest.param("no-spare", marks=pytest.mark.slow)])
 def test_repairs_scrub_failing_disk(start_cluster, variant):
-    """The layer files of node-1 are overwritten while viewers play, as in storage/corrupt_disk_counts_as_rebuilt.py.
-    The node declares its disk faulty, and the operator restarts it before a spare takes the slot. With the variant
-    "no-spare", there is no spare and no restart. node-2 dies after the group has reported full redundancy for 5 s.
-    Expected: a node that has declared its disk faulty verifies it before the group is `full`, so the title
-    survives.
+    """The layer files of node-1 are overwritten while viewers play. The node declares its disk faulty, and the operator
+    restarts it before a spare takes the slot. With the variant "no-spare", there is no spare and no restart. node-2
+    dies after the group has reported full redundancy for 5 s.
+    Expected: a node that has declared its disk faulty verifies it before the group is `full`, so the title survives.
     """
     has_spare = variant != "no-spare"
     watched_title_count = 24
@@ -208,10 +207,10 @@ def test_repairs_restore_file_of_flagged_replica(start_cluster):
 
 
 def test_repairs_restore_replica_directory(start_cluster):
-    """Checks that this does not happen: a running node that has lost its `replicas` directory stays `active`, repairs
-    nothing, and fails every ingest.
-    Expected: within 60 s (four times spare_delay_s), `verify` exits 0, because the node has repaired its slot or
-    the spare has taken it, and an ingest succeeds.
+    """Regression: a running node that has lost its `replicas` directory stays `active`, repairs nothing, and fails
+    every ingest.
+    Expected: within 60 s (four times spare_delay_s), `verify` exits 0, because the node has repaired its slot or the
+    spare has taken it, and an ingest succeeds.
     """
     cluster = start_cluster(gateways=0)
     film = generate_film(cluster, "film.ts", 28, 1, 1)

@@ -271,8 +271,8 @@ def test_returning_disks_write_nothing_on_parent_file_system(start_cluster):
 
 
 def test_returning_disks_start_with_damaged_identity(start_cluster):
-    """Checks that this does not happen: one flipped bit in identity.json keeps a node from starting, so its group has
-    no redundancy until an operator acts.
+    """Regression: one flipped bit in identity.json keeps a node from starting, so its group has no redundancy until an
+    operator acts.
     Expected: the node starts, with its data or as an empty disk, and the group is fully redundant within 45 s.
     """
     cluster = start_cluster(group_size=3, spares=0)

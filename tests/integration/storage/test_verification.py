@@ -8,7 +8,6 @@ import pytest
 
 from tests.support.api_calls import (
     count_replicas,
-    fail_nodes,
     fetch_title_names,
     list_damaged_titles,
     list_group_nodes,
@@ -161,7 +160,8 @@ def test_verification_marks_no_title_for_failed_disk(start_cluster):
     make_read_only(cluster, name)
     assert export_sha256(cluster, "film") == compute_sha256(film), "an exact export with one failed disk"
     wait_for_node_state(cluster, name, ["disk_failed", "down"])
-    fail_nodes(cluster, name)
+    cluster.kill_processes(name)
+    wait_for_node_state(cluster, name, ["down", "suspected"])
     assert export_sha256(cluster, "film") == compute_sha256(film), f"an exact export without {name}"
     damaged_titles = list_damaged_titles(cluster)
     print("catalog summary:", cluster.call_api("GET", "/v1/catalog")[1])

@@ -235,8 +235,7 @@ def test_position_durability_holds_for_short_seek(start_cluster):
 
 @pytest.mark.slow
 def test_position_durability_holds_with_wrong_clocks(start_cluster):
-    """Checks that this does not happen: if the clocks of all servers are 40 days ahead for a while, their positions
-    expire for good.
+    """Regression: if the clocks of all servers are 40 days ahead for a while, their positions expire for good.
     Expected: after the clocks are corrected, a stopped stream resumes at its position.
     """
     cluster = start_cluster(group_size=3, spares=0)

@@ -4,9 +4,7 @@ import json
 import re
 import signal
 import subprocess
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -26,6 +24,11 @@ from tests.support.players import Player
 from tests.support.polling import wait_until
 from tests.support.proxy_backend import start_backend, start_player
 from tests.support.title_transfers import ingest_title, ingest_two_renditions
+
+
+def add_key(path, body):
+    if path == "/v1/streams":
+        body["idempotency_key"] = "order-4711"
 
 
 def test_repeated_requests_keep_positions_after_interrupted_resume(start_cluster):
@@ -73,22 +76,6 @@ def test_repeated_requests_keep_position_after_renewal(start_cluster):
     Expected: with all nodes back, a resume starts at the unit that was playing, or one earlier.
     """
 
-    class BackendHandler(BaseHTTPRequestHandler):
-        def forward_request(self):
-            body = json.loads(self.rfile.read(int(self.headers.get("content-length", 0))) or "null")
-            status, content = cluster.call_api(self.command, self.path, body)
-            payload = content if isinstance(content, bytes) else json.dumps(content).encode()
-            self.send_response(status)
-            self.send_header("content-type", "application/json")
-            self.send_header("content-length", str(len(payload)))
-            self.end_headers()
-            self.wfile.write(payload)
-
-        do_GET = do_POST = forward_request
-
-        def print(self, *_):
-            pass
-
     def count_renewals():
         metrics = send_request(cluster.headend_addresses[0], "GET", "/metrics")[1]
         return int(re.search(rb"\nstripecast_ticket_renewals_total\S* (\d+)", metrics)[1])
@@ -99,9 +86,8 @@ def test_repeated_requests_keep_position_after_renewal(start_cluster):
 
     cluster = start_cluster(spares=0, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 120, 0.2, 1))
-    backend = ThreadingHTTPServer(("127.0.0.1", 0), BackendHandler)
-    threading.Thread(target=backend.serve_forever, daemon=True).start()
-    player = Player(cluster, "film", "--headend", f"http://127.0.0.1:{backend.server_port}")
+    backend_address = start_backend(cluster, lambda path, body: None)
+    player = Player(cluster, "film", "--headend", f"http://{backend_address}")
     stream_id = player.wait_for_event("admitted")["stream_id"]
     run_key_command("add")
     run_key_command("activate", 2)
@@ -109,7 +95,7 @@ def test_repeated_requests_keep_position_after_renewal(start_cluster):
     cluster.kill_processes("node-0")
     cluster.start_processes("node-0")
     time.sleep(16)
-    print(f"renewal_count={count_renewals()}")
+    assert count_renewals() > 0, "the viewer has not renewed its ticket"
     cluster.kill_processes("node-0")
     time.sleep(12)
     player.process.kill()
@@ -151,29 +137,10 @@ def test_repeated_requests_keep_positions_of_first_keyed_viewer(start_cluster):
     Expected: the first viewer gets an error, or a resume starts at the unit that it was playing, or one earlier.
     """
 
-    class BackendHandler(BaseHTTPRequestHandler):
-        def forward_request(self):
-            body = json.loads(self.rfile.read(int(self.headers.get("content-length", 0))) or "null")
-            if self.path == "/v1/streams":
-                body["idempotency_key"] = "order-4711"
-            status, content = cluster.call_api(self.command, self.path, body)
-            payload = content if isinstance(content, bytes) else json.dumps(content).encode()
-            self.send_response(status)
-            self.send_header("content-type", "application/json")
-            self.send_header("content-length", str(len(payload)))
-            self.end_headers()
-            self.wfile.write(payload)
-
-        do_GET = do_POST = forward_request
-
-        def print(self, *_):
-            pass
-
     cluster = start_cluster(spares=0, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 100, 0.2, 1))
-    backend = ThreadingHTTPServer(("127.0.0.1", 0), BackendHandler)
-    threading.Thread(target=backend.serve_forever, daemon=True).start()
-    arguments = ("film", "--headend", f"http://127.0.0.1:{backend.server_port}")
+    backend_address = start_backend(cluster, add_key)
+    arguments = ("film", "--headend", f"http://{backend_address}")
     player = Player(cluster, *arguments)
     stream_id = player.wait_for_event("admitted")["stream_id"]
     time.sleep(5)
@@ -190,11 +157,6 @@ def test_repeated_requests_keep_positions_of_first_keyed_viewer(start_cluster):
         last_index - 1,
         last_index,
     ), f"has_error={has_error} and a resume at unit {resumed_index}"
-
-
-def add_key(path, body):
-    if path == "/v1/streams":
-        body["idempotency_key"] = "order-4711"
 
 
 @pytest.mark.isolated
@@ -249,11 +211,10 @@ def test_repeated_requests_keep_positions_after_second_resume(start_cluster, var
     Expected: a resume starts at the unit that was playing, or one earlier. Variant "same-grant": the player instead
     destroys its Viewer and starts another from the grant that it holds.
     """
-    sequence = 1
 
     def number_resume(path, body):
         if path.endswith("/resume"):
-            body.update(client_id="0000000000000007", sequence=sequence)
+            body.update(client_id="0000000000000007", sequence=1)
 
     cluster = start_cluster(spares=0, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 200, 0.2, 1))
@@ -331,8 +292,8 @@ def test_repeated_requests_keep_position_with_shared_grant(start_cluster, varian
 
 
 def test_repeated_requests_return_same_stream_after_resume(start_cluster):
-    """Checks that this does not happen: an identical admission gets 409 "idempotency_key collides" once its stream has
-    been resumed on the gateway.
+    """Regression: an identical admission gets 409 "idempotency_key collides" once its stream has been resumed on the
+    gateway.
     Expected: the repetition returns the same stream_id.
     """
     request = {"title": "film", "account": "customer", "idempotency_key": "order-4711", "has_prefix_xor": True}
@@ -355,27 +316,9 @@ def test_repeated_requests_keep_position_after_second_admission(start_cluster):
     Expected: a resume starts at the unit that was playing, or one earlier.
     """
 
-    class BackendHandler(BaseHTTPRequestHandler):
-        def forward_request(self):
-            body = json.loads(self.rfile.read(int(self.headers.get("content-length", 0))) or "null")
-            if self.path == "/v1/streams":
-                body["idempotency_key"] = "order-4711"
-            status, content = cluster.call_api(self.command, self.path, body)
-            payload = content if isinstance(content, bytes) else json.dumps(content).encode()
-            self.send_response(status)
-            self.send_header("content-type", "application/json")
-            self.send_header("content-length", str(len(payload)))
-            self.end_headers()
-            self.wfile.write(payload)
-
-        do_GET = do_POST = forward_request
-
-        def print(self, *_):
-            pass
-
     def play_and_crash(unit_count, *arguments):
         """Kills `play` in its unit number `unit_count`. Returns the stream id and the indexes of the played units."""
-        backend_url = f"http://127.0.0.1:{backend.server_port}"
+        backend_url = f"http://{backend_address}"
         process = cluster.spawn_cli(
             *("--headend", backend_url, "play", *arguments, "--json", "-o", cluster.directory / "output.ts"),
             stdout=subprocess.DEVNULL,
@@ -397,8 +340,7 @@ def test_repeated_requests_keep_position_after_second_admission(start_cluster):
 
     cluster = start_cluster(spares=0, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.ts", 100, 0.2, 1))
-    backend = ThreadingHTTPServer(("127.0.0.1", 0), BackendHandler)
-    threading.Thread(target=backend.serve_forever, daemon=True).start()
+    backend_address = start_backend(cluster, add_key)
     first_id, _ = play_and_crash(12, "film")
     second_id, played_indexes = play_and_crash(9, "film")
     assert second_id == first_id, f"stream_id={second_id} differs from {first_id}"

@@ -64,8 +64,7 @@ def test_resumes_succeed_after_drain(start_cluster):
 
 
 def test_resumes_succeed_with_dead_node_in_group_of_three(start_cluster):
-    """Checks that this does not happen: after a power loss that leaves one node of three dead and no spare, a stopped
-    stream cannot resume.
+    """Regression: after a power loss that leaves one node of three dead and no spare, a stopped stream cannot resume.
     Expected: a resume succeeds at the stored position, because only one node has failed.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -82,8 +81,7 @@ def test_resumes_succeed_with_dead_node_in_group_of_three(start_cluster):
 
 
 def test_resumes_succeed_after_power_loss_with_dead_node(start_cluster):
-    """Checks that this does not happen: after a power loss that leaves one node of eight dead and no spare, a stopped
-    stream cannot resume.
+    """Regression: after a power loss that leaves one node of eight dead and no spare, a stopped stream cannot resume.
     Expected: a resume succeeds at the stored position within 60 s, because only one node has failed.
     """
     cluster = start_cluster(spares=0)
@@ -135,8 +133,8 @@ def test_resumes_succeed_after_upgrade_with_dead_node(start_cluster):
 
 @pytest.mark.xfail(raises=KnownIssue, reason="known issue")
 def test_resumes_succeed_after_headend_restart_without_etcd(start_cluster):
-    """Checks that this does not happen: a head-end that starts while etcd is down has no catalog, so it resumes no one
-    although all nodes run.
+    """Known issue: a head-end that starts while etcd is down has no catalog, so it resumes no one although all nodes
+    run.
     Expected: a paused stream resumes within 12 s.
     """
     cluster = start_cluster(group_size=3, spares=0)
@@ -152,8 +150,7 @@ def test_resumes_succeed_after_headend_restart_without_etcd(start_cluster):
 
 
 def test_resumes_succeed_in_draining_group_without_etcd(start_cluster):
-    """Checks that this does not happen: if the owner of a draining group dies while etcd is down, no other head-end
-    resumes its streams.
+    """Regression: if the owner of a draining group dies while etcd is down, no other head-end resumes its streams.
     Expected: a paused stream, which has a reservation, resumes within 15 s.
     """
     cluster = start_cluster(groups=2, group_size=3, spares=0, headends=2)
@@ -169,8 +166,8 @@ def test_resumes_succeed_in_draining_group_without_etcd(start_cluster):
 
 
 def test_resumes_succeed_after_owner_failure_without_etcd(start_cluster):
-    """Checks that this does not happen: if a group's owner dies while etcd is down, the other head-end admits and
-    resumes no one, although all nodes run.
+    """Regression: if a group's owner dies while etcd is down, the other head-end admits and resumes no one, although
+    all nodes run.
     Expected: a paused stream, which has a reservation, resumes within 40 s.
     """
     cluster = start_cluster(group_size=3, spares=0, headends=2)
@@ -205,8 +202,9 @@ def test_resumes_stay_within_shorter_replacement(start_cluster):
 
 @pytest.mark.isolated
 def test_resumes_succeed_with_full_disks(start_cluster):
-    """It rewrites an archive file that has an expired record before it answers a read of that file. Three disks of the
-    group are full, and each bucket file has a record that has just expired, as it has in a cluster that has run for
+    """Regression: a node with a full disk fails reads of positions, once the cluster has positions that are 32 days
+    old. It rewrites an archive file that has an expired record before it answers a read of that file. Three disks of
+    the group are full, and each bucket file has a record that has just expired, as it has in a cluster that has run for
     32 days.
     Expected: a stopped stream can be looked up and resumed.
     """
@@ -318,8 +316,8 @@ def test_resumes_succeed_after_removal_and_restart(start_cluster, variant):
 
 @pytest.mark.isolated
 def test_resumes_skip_nothing_after_blocked_pipe(start_cluster):
-    """Checks that this does not happen: the reader of `play -o -` stops reading in the middle of unit 2. Later the
-    user ends `play`, and resumes the stream.
+    """The reader of `play -o -` stops reading in the middle of unit 2. Later the user ends `play`, and resumes the
+    stream.
     Expected: the resumed output starts at or before the first byte that the first `play` did not write.
     """
     cluster = start_cluster(group_size=3, gateways=0, spares=0)

@@ -30,7 +30,7 @@ from tests.support.title_transfers import ingest_title
 from tests.support.viewer_frames import encode_viewer_frame
 from tests.support.viewer_network import ViewerNetwork
 
-LINK_MBIT = int(os.environ.get("LINK_MBIT", 100))
+LINK_MBIT = 100
 PROBE_COUNT, DURATION_S = 400, 30
 CONNECTIONS_PER_SECOND = 2.5 * LINK_MBIT
 
@@ -163,7 +163,7 @@ def test_continuity_holds_beside_false_playhead(start_cluster):
     fault.
     Expected: the other viewers do not stall.
     """
-    bitrate_mbit, duration_s = int(os.environ.get("bitrate_mbit", 20)), 140
+    bitrate_mbit, duration_s = 20, 140
     generation_field, state_field, playhead_us_field, playing = 1, 6, 7, 1
     cluster = start_cluster(gateways=0, spares=0, link_mbit=100, group_size=4)
     ingest_title(cluster, "film", encode_constant_rate_film(cluster, "film.mp4", duration_s, 1, gop_s=2))

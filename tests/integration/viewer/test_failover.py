@@ -81,7 +81,7 @@ def test_failover_works_with_large_unit(start_cluster):
     """A node sends such a unit in 1.7 s, so admission accepts the title. The title has 3 s GOPs.
     Expected: the viewer is refused, or it plays without a stall.
     """
-    link_mbit, gop_s, send_time_s = 20, float(os.environ.get("gop_s", 3)), float(os.environ.get("send_time_s", 1.7))
+    link_mbit, gop_s, send_time_s = 20, 3, 1.7
     large_unit_index, large_unit_length = 5, int(send_time_s * (link_mbit - 0.3) * 0.95e6 / 8)
     cluster = start_cluster(gateways=0, spares=0, link_mbit=link_mbit, group_size=4)
     film = encode_constant_rate_film(cluster, "film.mp4", 120, 0.5, gop_s)
@@ -153,7 +153,7 @@ def test_failover_bypasses_slow_sector(start_cluster):
     have 13 to 18 Mbit/s.
     Expected: no viewer stalls, because the unit can be reconstructed.
     """
-    downlinks_mbit = [float(rate) for rate in os.environ.get("downlinks_mbit", "13 14 14.5 15 15.5 16 17 18").split()]
+    downlinks_mbit = [13, 14, 14.5, 15, 15.5, 16, 17, 18]
     library_source = """
 #include <errno.h>
 #include <sys/syscall.h>
@@ -180,9 +180,7 @@ ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
     source_path.write_text(library_source)
     run_command("cc", "-shared", "-fPIC", f"-DSECTOR={offset + 500_000}", source_path, "-o", library_path)
     cluster.kill_processes(node)
-    os.environ["LD_PRELOAD"] = str(library_path)
-    cluster.start_processes(node)
-    del os.environ["LD_PRELOAD"]
+    cluster.start_processes(node, prefix=["env", f"LD_PRELOAD={library_path}"])
     time.sleep(3)
     wait_for_redundancy(cluster, 1)
     players = [
@@ -201,7 +199,7 @@ def test_failover_works_with_three_second_units(start_cluster):
     they carry 1.03 times the largest unit in real time, and 1.37 times the mean rate.
     Expected: no viewer stalls.
     """
-    duration_s, viewer_count, downlink_ratio = 300, 32, float(os.environ.get("downlink_ratio", 1.03))
+    duration_s, viewer_count, downlink_ratio = 300, 32, 1.03
     peak_mbit, gop_s = 4, 3
     network = ViewerNetwork()
     cluster = start_cluster(group_size=4, gateways=0, spares=0)

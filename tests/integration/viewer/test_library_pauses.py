@@ -196,8 +196,7 @@ def test_library_pauses_end_with_close_during_renewal(start_cluster):
 
 
 def test_library_pauses_end_with_destroyed_viewer(start_cluster):
-    """Checks that this does not happen: a viewer that is closed and destroyed before it has any connection keeps its
-    reservation for 30 s.
+    """Regression: a viewer that is closed and destroyed before it has any connection keeps its reservation for 30 s.
     Expected: the stream is `stopped` 3 s after Close().
     """
     cluster = start_cluster(group_size=3, spares=0, gateways=0)
