@@ -65,3 +65,29 @@ It ran the first two tests once, and they passed; the other verdicts come from r
 | `small_http_players.json` | `gateway_byte_share` of at least 0.5 became 0.2 to 0.45, because `http_tuned` fetches from the nodes |
 | `test_partition_of_a_node_from_viewers_also_cuts_off_the_gateways` | It uses `http_default`, for the same reason |
 | `test_no_freeze_or_skip_through_faults` | Seven of twelve cases failed at a load average of 190, with frames frozen for 0.2 to 1.3 s or a start of 5.4 s. They are unchanged, and run in a step of their own |
+
+## Third review
+
+Another model-run reviewer read the changes to existing tests of accounts, library viewers and dual parity from `3c68fcb` to `9594248`, and the pytest changes of the other features from `7f6d805` to `9594248`.
+It did not read `test_tracks.py`, the deleted `test_split_titles.py`, or the C++ tests of placement and of the gateway. It ran only the repaired test. No scenario's bound changed, and `tools/checker` is unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_continues_after_an_outage` | Accepts a start at 0, because the loader may continue by itself | **Weaker, repaired.** A page that restarted its engine at 0 passed. Now only an engine that did not restart may have started at 0 |
+| The history recorder | An entry with `is_stale` is exempt from the checks of position and ranking | **Weaker than the design needs.** Any position passed for such an entry, and for accounts with a limit no fault was required. Not repaired in this review |
+| `AccountTest.OverlappingChecks*` | Pauses of 198-222 ms instead of 38-50 ms | Same assertion. It still depends on the time of a check, and nothing shows that a pause falls inside one |
+| `AccountTest.ANewGroupAnswersOnlyAfter*`, `AHeadendThatLacksAGroup*` | Deleted with the import mark and the list of groups | `ShardTest` keeps their visible results: a revocation survives a move to new groups, and an outdated head-end neither lists nor acknowledges |
+| `WrongClockTest`, `ACatchUpCopiesTheOldPositions*`, `ASearchOfManyFiles*` | Setup for shards | As strict: the same assertions and bounds |
+| `stream_transition_test.cc` | `kRegister` replaces `kRejectIfRevoked`, which readmissions and replacements lose; five cases of secondary groups are gone | Follows the mechanism. The table is still exact, and `NoAdmissionEscapesAConcurrentRevocation` is unchanged |
+| The mutation "stream ids derived from the current replica" | Deleted with `home_group` | Two mutations of the shards replace it |
+| `SplitTitleTest`, now `LadderTest`, and `AStartKeepsALowerRenditionThatMoves*` | One group; the second is deleted | A stream no longer spans groups. Two new cases cover a split title |
+| `PlaybackChecker` | Expects the joined tracks, and lets a new fault end the hold-down of two slots | As strict for one parity |
+| Tests of the failover policy, the assembler, session budgets and crowd detection | Slot masks, two parities, one rendition for each session; the detector is deleted | As strict or stricter |
+| The simulator | Draws two parities and double faults, and finally kills a holder for each parity | Stricter. Fewer seeds have large groups with one parity |
+| `test_size_compares_the_layouts_*` | A ratio of 0.71 ± 0.01 instead of below 0.7 | The prefix of Q changed the price; the bound now has two sides |
+| `test_cluster_converts_from_one_parity_*` | Rounds the start time | As strict: the same two units |
+| A player without reports loses its reservation after a minute instead of 30 | Two tests deleted, two changed | Promise 5 says so |
+| `test_all_kinds_play_seek_and_resume` | The gateways' share is 0.2-0.45 instead of 0.5-0.85 | A third of its players now fetch from the nodes |
+| Exports in `test_cli.py`, `test_replicas.py` and `test_kill_at_each_step` | Compare the media, or an earlier export, instead of the source's bytes | A title with tracks is remuxed. The interleaved cases still compare bytes |
+| `test_split_title_is_reunited` | The resumed playback must serve rendition 1, and only a new one must list both | Weaker on purpose: a stream keeps the renditions of its group |
+| `test_playback_keeps_renditions_during_move` | No longer waits for a single copy before each drain | Same assertions, but with a further copy a drain may move nothing |

@@ -28,6 +28,28 @@ Each script had its own namespaces. `pytest-forked` was rejected, because its ch
 Of 562 calls of `time.sleep`, most are the duration of a fault or a window in which something must *not* happen, and have no condition. Thirty waited for a failure's detection or for a key
 reload, and now wait for that. One such replacement failed: with four of eight nodes dead, the status says `unavailable` about a second before admission refuses.
 
+## Check of the conversion
+
+A model-run reviewer who had not converted them normalized the syntax trees of all 400 scripts and their tests with a program of its own, and compared them statement by statement,
+with every timeout, cluster option and fault. 251 were identical. It read the differences of the other 149, and the support modules. None of the 624 conditions was lost or changed, but for those that a folded `--control` made always true.
+A search of each test's call graph found no mount, packet filter or change of group id outside an `isolated` test.
+
+| Finding | Repair |
+|---|---|
+| Three of the thirty replaced sleeps were triggers. The duplicate of a node's name needs an outage of several seconds; an owner with old keys admits until it has missed heartbeats; and `fail_nodes` returned at once for a node in `disk_failed` | Two sleep again, and the third waits until the node is down. Found by reading; none was run against its original bug |
+| 17 media tests returned early after a refusal or any warning, as their scripts did. Since the warning about codecs that no browser plays, the test of joined program streams always did | `attempt_ingest` omits that warning. 14 tests now always check the media, and three check the message's cause |
+| The test of a position after a ticket's renewal only printed the number of renewals | It requires one |
+| Eight tests set `LD_PRELOAD`, and two a descriptor limit, in a process that later tests share | The variable goes only to the daemon; the two are `isolated` |
+| Renaming had also changed `log_message` of four HTTP handlers, and the names of six environment variables | Three handlers duplicated `start_backend`; the variables are constants |
+| No test had a title that 0.3.0 has split and that then loses a group | `test_split_cluster.py` has one |
+
+Smaller differences remain: `cluster.run` and `cluster up` may take 180 s instead of 90 s and 60 s, nodes reserve no memory instead of 8 MiB, and one script's manual option `--delay` is gone.
+No further sleep was replaced, since those three show that a status can change long before the effect that a test needs.
+
+Tests with the marker `slow` become outdated unnoticed. Of the 51 of 65 cases that the reviewer ran, on a busy host, six failed. Two needed VLC, which was not installed, and one
+had found a bug of the new gateway. One parsed outdated URIs. One waited for a replacement that needs `--force` since nodes detect a restore, and now forces it and expects the same positions.
+`test_limit_counting_omits_delayed_gateway_change` is deleted, because a restarted gateway no longer asks a head-end; `ADelayedRenewalDoesNotRestartAStoppedStream` covers its cause.
+
 ## CI
 
 | Option | Result |

@@ -16,7 +16,9 @@ def parse_playlist_uris(playlist):
 
 def sign_link(cluster, **claims):
     """Returns the response of POST /v1/urls, which has link_id and link_path."""
-    return call_required_api(cluster, "POST", "/v1/urls", {"all_titles": "title" not in claims} | claims)
+    return call_required_api(
+        cluster, "POST", "/v1/urls", claims if "title" in claims else {"all_titles": True} | claims
+    )
 
 
 def sign_link_path(cluster, **claims):

@@ -214,55 +214,6 @@ def test_limit_counting_omits_delayed_resume(start_cluster, variant):
     assert not errors, f"errors={errors}, and the closed stream is {episode_state}"
 
 
-@pytest.mark.slow
-def test_limit_counting_omits_delayed_gateway_change(start_cluster):
-    """An account may play two streams. Its television plays one, and its phone a second through the gateway. The
-    gateway restarts while a head-end that owns no group is paused, and takes the playback over through the other
-    head-end. The phone reports `stopped` and starts another film. The head-end continues. The account never had
-    more than two viewers.
-    Expected: the television plays on.
-    """
-    cluster = start_cluster(spares=0, headends=2)
-    film = generate_film(cluster, "film.mp4", 60, 0.2, 1)
-    for title in ("film", "episode"):
-        ingest_title(cluster, title, film)
-    time.sleep(2)
-    paused_index = int(poll_status(cluster)["groups"][0]["owner"] == "headend-0")
-    paused_name = f"headend-{paused_index}"
-    del cluster.headend_addresses[paused_index]
-    television = Player(cluster, "film", "--account", "customer-17", "--max-streams", 2)
-    television.wait_for_event("unit")
-    episode = open_link(cluster, sign_link(cluster, title="episode", account="customer-17", max_streams=2))
-    episode.fetch_required_file("0/0/0.m4s")
-    episode.report_position(1, "playing")
-    cluster.signal_process(paused_name, signal.SIGSTOP)
-    # A gateway begins with a random head-end. A takeover that takes 1 s has tried the paused one.
-    for _ in range(8):
-        cluster.kill_processes("gateway-0")
-        cluster.start_processes("gateway-0")
-        wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0], "start of the gateway", 10)
-        start_time = time.monotonic()
-        episode.fetch_required_file("0/0/1.m4s")
-        if time.monotonic() - start_time > 0.9:
-            break
-    else:
-        pytest.fail("no takeover has tried the paused head-end")
-    episode.report_position(3, "stopped")
-    wait_until(lambda: get_stream(cluster, episode.stream_id)["state"] == "stopped", "end of the episode's stream", 5)
-    open_link(cluster, sign_link(cluster, title="film", account="customer-17", max_streams=2)).fetch_required_file(
-        "0/0/0.m4s"
-    )
-    time.sleep(1)
-    assert len(list_account(cluster, "customer-17", "streams")) == 2 and not television.list_events(
-        "error"
-    ), "two streams"
-    cluster.signal_process(paused_name, signal.SIGCONT)
-    poll_until(lambda: television.list_events("error"), 5)
-    errors = television.list_events("error")
-    episode_state = get_stream(cluster, episode.stream_id)["state"]
-    assert not errors, f"errors={errors}, and the stopped stream is {episode_state}"
-
-
 def run_round(cluster, executor, round_index):
     """Returns the failed segment responses. Each gateway thread picks a random head-end when it starts."""
     address = cluster.gateway_address

@@ -423,6 +423,8 @@ def test_position_durability_holds_for_imported_positions(start_cluster):
     shutil.rmtree(data_directory)
     backup_directory.rename(data_directory)
     cluster.start_processes(stale_node, restarted_node)
+    # After a restore, no spare replaces a dead node without the operator's consent.
+    wait_until(lambda: cluster.attempt("nodes", "replace", dead_node, "--force").returncode == 0, "a replacement")
     results = {}
     for name, stream_id in stream_ids.items():
         path = f"/v1/streams/{stream_id}"
