@@ -169,11 +169,20 @@ Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, Strea
   proto::AccessShards request = MakeRevokedStreamSearch(revocation);
   request.mutable_query()->set_includes_archive(true);
   const auto read = co_await shards_.AccessShard(revocation.shard_entry().shard(), std::move(request), kAllWrites);
+  std::map<GroupIndex, RecordList> unmarked_copies;
   for (auto& [id, record] : SelectCoveredStreams(revocation, *read)) {
+    if (!record.is_revoked() && !streams.contains(id)) unmarked_copies[record.ticket().group()].push_back(record);
     record.set_is_revoked(true);
     if (!record.is_pointer()) streams.try_emplace(id, std::move(record));
   }
+  // A stream whose own record is marked stays revoked if the shard is lost.
+  for (auto& [group, copies] : unmarked_copies) tasks_.AddTask(MarkRevokedStreams(std::move(copies), revocation));
   timer.StartAfter({});
+  co_return {};
+}
+
+Task<> AccountDirectory::MarkRevokedStreams(RecordList copies, proto::StreamRecord revocation) {
+  for (const proto::StreamRecord& copy : copies) co_await registry_.ReconcileStream(copy, revocation);
   co_return {};
 }
 

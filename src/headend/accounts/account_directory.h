@@ -42,10 +42,13 @@ class AccountDirectory {
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);
+  // Writes `revocation` into the streams' own records, one at a time. It skips a stream whose group is unavailable.
+  Task<> MarkRevokedStreams(RecordList copies, proto::StreamRecord revocation);
 
   StreamContext context_;
   ShardClient& shards_;
   StreamRegistry& registry_;
+  TaskGroup tasks_;
 };
 
 }  // namespace stripecast

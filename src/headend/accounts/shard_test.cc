@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "headend/accounts/account_test_fixture.h"
 #include "headend/accounts/shard_entry.h"
 #include "headend/accounts/shard_table.h"
@@ -208,6 +210,47 @@ TEST_F(ShardTest, TheLossOfAShardsQuorumRevokesAllLinksAndRebuildsTheEntries) {
   for (int index = 0; index < 12; ++index) ExpectPosition(fmt::format("customer-{}", index), 90s);
   EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
   EXPECT_EQ(CheckLink(SignLink()), ErrorCode{});
+}
+
+TEST_F(ShardTest, StoppedStreamsStayRevokedAfterTheLossOfTheirShards) {
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+  std::vector<Admission> revoked_streams;
+  for (int index = 0; index < 8; ++index)
+    revoked_streams.push_back(WatchAndStop(fmt::format("revoked-{}", index), 90s));
+  const Admission other = WatchAndStop("other", 90s);
+  world.RunFor(3min);  // The copies are archived.
+  for (int index = 0; index < 8; ++index)
+    ASSERT_TRUE(SendRequest({"DELETE", fmt::format("/v1/accounts/revoked-{}/streams", index)}));
+  world.RunFor(1s);
+  for (const GroupIndex group : {1, 2, 3, 4, 5}) RemoveGroup(group);
+  world.RunFor(5s);
+  for (int index = 0; index < 8; ++index) {
+    const Result<Admission> resumed = ResumeStream(revoked_streams[index]);
+    EXPECT_EQ(resumed ? ErrorCode{} : resumed.error().code, ErrorCode::kPermissionDenied) << index;
+    ExpectPosition(fmt::format("revoked-{}", index), 90s);
+  }
+  EXPECT_EQ(ResumeStream(other).value().start_time, 90s);
+}
+
+// A start needs only one of two groups, and the other cannot learn of it before the first fails.
+TEST_F(ShardTest, ExpectedFailureAKeyKeepsItsStreamWhenTwoGroupsFailInTurn) {
+  RemoveGroup(2);
+  world.RunFor(5s);
+  SetGroupDown(1, true);
+  const Admission first = AdmitForAccount("customer", "order-1").value();
+  ReportPosition(first, {.media_time = 90s, .is_closed = true});
+  world.RunFor(1min);
+  SetGroupDown(0, true);
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {  // A paused node would still receive the earlier requests.
+    nodes[1][slot].reset();
+    nodes[1][slot].emplace(world, keys, configs[1], slot);
+  }
+  SetGroupDown(1, false);
+  SetServingGroup(1);
+  world.RunFor(10s);
+  const Result<Admission> repeated = AdmitForAccount("customer", "order-1");
+  const bool has_second_stream = repeated && repeated->start_time != 90s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_stream), "has_second_stream");
 }
 
 TEST_F(ShardTest, PositionsAndRevocationsFollowTheShardsToAnEntirelyNewSetOfGroups) {
