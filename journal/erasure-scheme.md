@@ -44,7 +44,8 @@ It does not follow from the units' CRCs, and depends on the layout, so it cannot
 | A file `.qsums` on each slot | The first plan. Uploads, repairs, resumed rebuilds, former holders and orphaned exports would each have needed a second path, and a repair two writes |
 | A trailer with Q's CRC, XOR a key that is derived from the stripe's unit checksums | Chosen. A CRC that is appended to its data cancels it, so the whole piece has the CRC of the key, which the manifest gives. No verifying code changed. No result is longer than the sum, so chains cut the trailer off without knowing of it |
 
-A Q that was computed wrongly would pass a scrub. It cannot yield a wrong byte, because each unit is verified against the manifest.
+A Q that was computed wrongly has a valid trailer, and passes a periodic scrub. It cannot yield a wrong byte, because each unit is verified against the manifest.
+`verify` recomputes each Q through a chain. Periodic scrubs do not, because that would nearly double their reads and put them on the network.
 
 ### Plans and chains
 

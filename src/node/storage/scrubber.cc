@@ -135,12 +135,12 @@ Task<> Scrubber::RunVerification(ReplicaId id) {
   co_return {};
 }
 
-Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass priority) {
+Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass priority, ScrubDepth depth) {
   const uint64_t start_sequence = last_sequence_;
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   const ReplicaKey key = (*replica)->key;
-  const auto scrub = std::make_shared<Scrub>(id);
+  const auto scrub = std::make_shared<Scrub>(id, depth);
   std::erase_if(scrubs_, std::mem_fn(&std::weak_ptr<Scrub>::expired));
   scrubs_.push_back(scrub);
   proto::ScrubResult& result = scrub->result;
@@ -202,6 +202,13 @@ Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClas
                             Scrub& scrub) {
   proto::ScrubResult& result = scrub.result;
   auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
+  if (bytes && piece.kind == PieceKind::kQParity && scrub.depth == ScrubDepth::kQParities) {
+    // An input that is unavailable or damaged is reported by the scrub of its own slot.
+    const std::vector<PieceId> pieces{piece};
+    const auto expected = co_await context_.background_io.ReconstructPieces(replica, pieces, {priority});
+    if (expected && !std::ranges::equal(expected->span(), bytes->span()))
+      bytes = MakeError(ErrorCode::kDataLoss, "the Q of stripe {} is not the sum of its units", piece.index);
+  }
   permit.reset();
   Result<> repaired;
   if (bytes) {

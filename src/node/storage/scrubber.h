@@ -9,6 +9,12 @@
 
 namespace stripecast {
 
+enum class ScrubDepth : uint8_t {
+  kChecksums,
+  // Also recomputes each Q from the other slots, since a Q that was computed wrongly has a valid trailer.
+  kQParities,
+};
+
 // Finds the damaged pieces of this slot and passes them to a Repairer.
 //
 // A replica is *unverified* after a read of it has failed, since damage is seldom isolated, and if the node has
@@ -24,7 +30,8 @@ class Scrubber {
   ~Scrubber() { context_.store.SetDamageHandler(nullptr); }
 
   // Reads every stored piece and the manifest from the device, and waits for one attempt to repair each damaged one.
-  Task<proto::ScrubResult> ScrubReplica(ReplicaId id, BackgroundClass priority);
+  Task<proto::ScrubResult> ScrubReplica(ReplicaId id, BackgroundClass priority,
+                                        ScrubDepth depth = ScrubDepth::kChecksums);
   // Makes the replica unverified, and scrubs it in the background.
   void QueueVerification(ReplicaId id);
   // Queues the verifications that are due when the node starts with a slot or gets one.
@@ -42,6 +49,7 @@ class Scrubber {
  private:
   struct Scrub {
     ReplicaId id;
+    ScrubDepth depth;
     proto::ScrubResult result;
     // Found by any read since the scrub began. Their repair may precede the scrub's own read.
     std::set<PieceId> damaged_pieces;

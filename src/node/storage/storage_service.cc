@@ -271,7 +271,7 @@ class StorageServiceImpl final : public StorageService {
 
   // A client that learns of a lost piece may list the damaged titles or ingest the source at once.
   Task<proto::ScrubResult> VerifyReplica(ReplicaId id) {
-    auto result = co_await scrubber_.ScrubReplica(id, BackgroundClass::kIdle);
+    auto result = co_await scrubber_.ScrubReplica(id, BackgroundClass::kIdle, ScrubDepth::kQParities);
     if (!result || std::ranges::count(GetStatus().damaged_replica_ids(), std::to_underlying(id)) == 0) co_return result;
     proto::AwaitDamageRecordRequest request;
     request.set_replica_id(std::to_underlying(id));

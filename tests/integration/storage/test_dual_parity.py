@@ -75,6 +75,19 @@ def test_rebuild_and_scrub_do_without_corrupt_survivors(start_cluster: StartClus
     assert cluster.get_status()["damaged_titles"] == []
 
 
+def test_verify_repairs_a_wrong_q_with_a_valid_checksum(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=7, parity_count=2, spares=0, gateways=0)
+    cluster.run("ingest", make_film(2), "--title", "one-unit")
+    paths = [path for node in cluster.get_status()["nodes"] for path in list_replica_files(node, "*.layer0")]
+    q_path = max(paths, key=lambda path: path.stat().st_size)  # Only Q has a trailer.
+    expected_q = q_path.read_bytes()
+    crc_polynomial = 0xC96C5795D7870F42 << 1 | 1  # Adding it leaves a CRC-64/XZ unchanged.
+    q_path.write_bytes((int.from_bytes(expected_q, "little") ^ crc_polynomial).to_bytes(len(expected_q), "little"))
+    [report] = cluster.run_json("verify")
+    assert (report["damaged_piece_count"], report["repaired_piece_count"]) == (1, 1)
+    assert q_path.read_bytes() == expected_q
+
+
 def test_failed_node_is_replaced_during_the_maintenance_of_another(
     start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
