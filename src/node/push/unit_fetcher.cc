@@ -34,7 +34,9 @@ void UnitFetcher::SetPriorities(const Priorities& priorities) {
     context_.data_path.chain_executor().SetPriority(chain, priorities.chain);
 }
 
-bool UnitFetcher::IsLost() const { return context_.store.IsLost(source_.replica->id, PieceId::ForUnit(source_.unit)); }
+bool UnitFetcher::IsLost() const {
+  return is_lost_on_peer_ || context_.store.IsLost(source_.replica->id, PieceId::ForUnit(source_.unit));
+}
 
 void UnitFetcher::ReadLocally() {
   read_id_ = context_.data_path.piece_reader().Read({source_.replica, PieceId::ForUnit(source_.unit), priorities_.read},
@@ -106,6 +108,8 @@ void UnitFetcher::HandleOutcome(ChainExecutor::Outcome outcome, const PrefixWeig
     context_.reconstructions.OfferUnit({replica.id, source_.unit, weights}, outcome.data->buffer);
     return Finish(outcome.data->buffer, weights);
   }
+  if (outcome.faulty_slots == GetSlotBit(replica.map.GetSlot(PieceId::ForUnit(source_.unit))))
+    is_lost_on_peer_ = outcome.is_lost;
   if (!chains_.empty()) return;
   if (awaits_peer_) return Reconstruct();
   // Mirror layers only save traffic: the stripe itself may still be whole.

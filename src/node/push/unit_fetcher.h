@@ -42,7 +42,7 @@ class UnitFetcher {
   // After a success: the unit, plus the viewer's prefixes with `weights`.
   [[nodiscard]] const Buffer& data() const { return data_; }
   [[nodiscard]] const PrefixWeights& weights() const { return weights_; }
-  // See ReplicaStore::IsLost.
+  // See ReplicaStore::IsLost. Only the slot that stores the unit knows that, and a peer says so if it was asked.
   [[nodiscard]] bool IsLost() const;
 
  private:
@@ -69,6 +69,7 @@ class UnitFetcher {
   DiskScheduler::OperationId read_id_ = 0;
   std::list<ChainExecutor::RequestId> chains_;  // Those in progress, the latest last.
   bool awaits_peer_ = false;                    // No reconstruction has joined FetchFromPeer yet.
+  bool is_lost_on_peer_ = false;
   int bypass_count_ = 0;
   std::unique_ptr<Timer> progress_timer_;
   InputSelector input_selector_;

@@ -177,7 +177,7 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
     // A hop that has lost its connection with this node blames this node.
     const bool is_own_slot = message.faulty_slots() == membership_.GetSlot().transform(GetSlotBit);
     return FailHop(hop->second, DecodeError(message.failure()),
-                   is_own_slot ? GetSlotBit(message.sender_slot()) : message.faulty_slots());
+                   is_own_slot ? GetSlotBit(message.sender_slot()) : message.faulty_slots(), message.is_lost());
   }
   if (message.has_priority()) {
     if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
@@ -254,7 +254,7 @@ void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(), upstream_lengths);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
-    if (!replica) return FailLocalRead(hop, replica.error());
+    if (!replica) return FailLocalRead(hop, replica.error(), std::nullopt);
     ReadLocalPieces(hop, *replica);
   }));
 }
@@ -292,8 +292,8 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the batch has no part for piece {}", code)});
     }
     const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity() && piece.index >= first_unplayed_unit;
-    const auto add_piece = [this, &hop, part, coefficient](Result<ChecksummedBuffer> data) {
-      if (!data) return FailLocalRead(hop, data.error());
+    const auto add_piece = [this, &hop, piece, part, coefficient](Result<ChecksummedBuffer> data) {
+      if (!data) return FailLocalRead(hop, data.error(), piece);
       if (part) {
         const ByteSpan bytes = data->buffer.span();
         hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)), coefficient);
@@ -344,22 +344,25 @@ void ChainExecutor::ForgetOldPartials() {
   while (!sent_partials_.empty() && sent_partials_.front().time < oldest_time) sent_partials_.pop_front();
 }
 
-void ChainExecutor::SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots) {
+void ChainExecutor::SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots,
+                                bool is_lost) {
   proto::ChainMessage message;
+  message.set_is_lost(is_lost);
   message.set_faulty_slots(faulty_slots);
   message.set_chain_id(id);
   EncodeError(error, *message.mutable_failure());
   SendToSlots(recipients, message);
 }
 
-void ChainExecutor::FailHop(Hop& hop, const Error& error, SlotMask faulty_slots) {
-  SendFailure(hop.id, hop.failure_recipients, error, faulty_slots);
+void ChainExecutor::FailHop(Hop& hop, const Error& error, SlotMask faulty_slots, bool is_lost) {
+  SendFailure(hop.id, hop.failure_recipients, error, faulty_slots, is_lost);
   if (!hop.completions.empty()) failed_chains_.Increment();
-  FinishHop(hop, {std::unexpected(error), faulty_slots});
+  FinishHop(hop, {std::unexpected(error), faulty_slots, is_lost});
 }
 
-void ChainExecutor::FailLocalRead(Hop& hop, const Error& error) {
-  FailHop(hop, error, membership_.GetSlot().transform(GetSlotBit).value_or(0));
+void ChainExecutor::FailLocalRead(Hop& hop, const Error& error, std::optional<PieceId> piece) {
+  FailHop(hop, error, membership_.GetSlot().transform(GetSlotBit).value_or(0),
+          store_.IsLost(ReplicaId{hop.task.replica_id()}, piece));
 }
 
 void ChainExecutor::FinishHop(Hop& hop, const Outcome& outcome) {

@@ -43,6 +43,7 @@ class ChainExecutor : private PeerLinks::Observer {
   struct Outcome {
     Result<ChecksummedBuffer> data;
     SlotMask faulty_slots = 0;  // After a failure: the slot whose piece or connection failed, if that is known.
+    bool is_lost = false;       // That slot's result of ReplicaStore::IsLost for the piece.
   };
 
   ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,
@@ -115,9 +116,10 @@ class ChainExecutor : private PeerLinks::Observer {
   void AdvanceHop(Hop& hop);
   void SendSlice(Hop& hop, size_t offset, size_t length);
   void ForgetOldPartials();
-  void SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots);
-  void FailHop(Hop& hop, const Error& error, SlotMask faulty_slots = 0);
-  void FailLocalRead(Hop& hop, const Error& error);
+  void SendFailure(ChainId id, SlotMask recipients, const Error& error, SlotMask faulty_slots, bool is_lost = false);
+  void FailHop(Hop& hop, const Error& error, SlotMask faulty_slots = 0, bool is_lost = false);
+  // `piece` is absent if the manifest could not be loaded.
+  void FailLocalRead(Hop& hop, const Error& error, std::optional<PieceId> piece);
   void FinishHop(Hop& hop, const Outcome& outcome);
 
   EventLoop& loop_;

@@ -129,6 +129,28 @@ TEST_F(LostUnitTest, ALossThatAViewerFindsIsReportedToo) {
   ExpectDamage();
 }
 
+TEST_F(LostUnitTest, LostAudioOnAnotherSlotThanItsVideoEndsTheStream) {
+  // Audio unit 1 starts during video unit 2. Both are in stripe 0, and so on different slots.
+  second_content.units = first_content.units;
+  second_content.AddAudioTrack(/*has_equal_boundaries=*/true, world.random());
+  second_content.audio_units.resize(8);
+  for (SourceUnit& unit : second_content.audio_units) unit.duration = 4500ms;
+  IngestRequest request = second_content.MakeIngestRequest();
+  request.replace = true;
+  ASSERT_TRUE(world.Await<IngestResult>([&](auto done) { titles->IngestTitle(std::move(request), done); }));
+  const proto::TitleLocation location = LocateFilm().value();
+  for (const proto::ReplicaLocation& entry : location.replicas()) {
+    if (entry.replica().track() == 1) replica_ = entry.replica();
+  }
+  ASSERT_EQ(replica_.track(), 1);
+  map_.seed = replica_.seed();
+  for (const PieceId piece : {PieceId::ForUnit(1), PieceId::ForParity(0)})
+    GetHolder(piece).host().file_system.CorruptByte(GetPath(map_.GetSlot(piece), "layer0"), 0);
+  StartViewer();
+  ExpectDataLoss();
+  EXPECT_THAT(record_.played_units, ElementsAre(0, 1));
+}
+
 TEST_F(LostUnitTest, TheStatusNamesTheTitleWhileEtcdIsDown) {
   CorruptParity();
   CorruptPiece(PieceId::ForUnit(kLostUnit));
