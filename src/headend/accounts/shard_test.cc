@@ -232,6 +232,22 @@ TEST_F(ShardTest, StoppedStreamsStayRevokedAfterTheLossOfTheirShards) {
   EXPECT_EQ(ResumeStream(other).value().start_time, 90s);
 }
 
+TEST_F(ShardTest, ExpectedFailureARevocationThatAStreamsGroupMissedOutlastsTheLossOfItsShard) {
+  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+  std::vector<Admission> streams;
+  for (int index = 0; index < 8; ++index) streams.push_back(WatchAndStop(fmt::format("revoked-{}", index), 90s));
+  SetGroupDown(0, true);
+  for (int index = 0; index < 8; ++index)
+    ASSERT_TRUE(SendRequest({"DELETE", fmt::format("/v1/accounts/revoked-{}/streams", index)}));
+  SetGroupDown(0, false);
+  world.RunFor(5s);
+  for (const GroupIndex group : {1, 2, 3, 4, 5}) RemoveGroup(group);
+  world.RunFor(5s);
+  const bool is_resumed =
+      std::ranges::any_of(streams, [this](auto& stream) { return ResumeStream(stream).has_value(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_resumed), "is_resumed");
+}
+
 // A start needs only one of two groups, and the other cannot learn of it before the first fails.
 TEST_F(ShardTest, ExpectedFailureAKeyKeepsItsStreamWhenTwoGroupsFailInTurn) {
   RemoveGroup(2);
