@@ -69,6 +69,12 @@ Result<> UnitExchange::Authorize() {
   }
   if (auto selected = SelectReplica(); !selected) return selected;
   if (auto checked = CheckAccess(); !checked) return checked;
+  // A gateway has a lease from a read quorum, but a player's request for media is checked only here.
+  if (peer_.requester == Requester::kPlayer && !is_head_request_ && context_.positions.MayHaveMissedFences()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "this node is catching up or hears too few nodes of group {}, so it may have missed a revocation",
+                     ticket_.group());
+  }
 
   // All tickets of a stream may be valid at once, so they share one budget, under an epoch that no ticket has.
   const TimePoint now = urgency_.arrival_time;

@@ -116,6 +116,7 @@ class MembershipImpl final : public Membership {
 
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
   void SetLoad(const proto::NodeLoad& load) override { load_ = load; }
+  [[nodiscard]] SlotMask GetConnectedSlots() const override { return detector_.GetConnectedSlots(); }
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return detector_.ListPeerLoads(); }
 
   void SetLagging(bool is_lagging) override {

@@ -38,6 +38,8 @@ class Membership {
   [[nodiscard]] virtual const proto::GroupConfig& GetGroupConfig() const = 0;
   // Returns the slots that a majority of the group cannot hear, or that lag far behind their peers.
   [[nodiscard]] virtual SlotMask GetSuspectedSlots() const = 0;
+  // Returns the slots of the peers whose heartbeats arrive.
+  [[nodiscard]] virtual SlotMask GetConnectedSlots() const = 0;
   // Returns when a peer last reported that the group could not reach this node, which the node may never see by itself.
   [[nodiscard]] virtual TimePoint GetLastSuspicionTime() const = 0;
   // The RPC address of the head-end that owns the group; empty while unknown.

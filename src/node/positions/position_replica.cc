@@ -289,6 +289,13 @@ bool PositionReplica::HasCopiedRecords() const {
          (!mark.has_slot() || mark.slot() == membership_.GetSlot());
 }
 
+bool PositionReplica::MayHaveMissedFences() const {
+  if (!HasCopiedRecords() || HasRestoredLog()) return true;
+  const QuorumPolicy quorums(GetErasureScheme(membership_.GetGroupConfig()));
+  return catch_up_->CountCopiedSources() + 1 < quorums.GetReadQuorum() ||
+         !quorums.IsReadQuorum(membership_.GetConnectedSlots() | GetSlotBit(*membership_.GetSlot()));
+}
+
 bool PositionReplica::CanAnswerReads() const {
   return HasCopiedRecords() &&
          GetErasureScheme(membership_.GetGroupConfig()).IsReadableFrom(catch_up_->CountCopiedSources() + 1);

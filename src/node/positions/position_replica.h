@@ -46,6 +46,8 @@ class PositionReplica {
   // Returns whether the disk has had a copy of its peers' records since the node was given its slot.
   [[nodiscard]] bool HasCopiedRecords() const;
   [[nodiscard]] bool HasRestoredLog() const { return store_.log().catch_up_mark().is_restored(); }
+  // See PositionService.
+  [[nodiscard]] bool MayHaveMissedFences() const;
 
   // Declares the record of `id` current, because its viewer has just reported its position.
   void ConfirmRecord(StreamId id) {

@@ -82,6 +82,7 @@ class PositionServiceImpl final : public PositionService {
 
   [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
   [[nodiscard]] bool HasRestoredLog() const override { return replica_.HasRestoredLog(); }
+  [[nodiscard]] bool MayHaveMissedFences() const override { return replica_.MayHaveMissedFences(); }
 
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
     const PositionLog::EntryHandle entry = log_.FindEntry(StreamId{ticket.stream_id()});

@@ -55,6 +55,8 @@ class PositionService {
   [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
   // True from the detection of a restore from a backup until the node has caught up with its group.
   [[nodiscard]] virtual bool HasRestoredLog() const = 0;
+  // True until the node has copied the records of a read quorum since its start, and while it hears no read quorum.
+  [[nodiscard]] virtual bool MayHaveMissedFences() const = 0;
 
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
   // revoked or resumed by another viewer, which is final, and with kStaleTicket if its reservation has ended,

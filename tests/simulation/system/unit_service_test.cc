@@ -9,6 +9,7 @@
 #include "ingest/title_client.h"
 #include "protocol/membership.pb.h"
 #include "rpc/rpc.h"
+#include "tests/simulation/system/server_faults.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 
@@ -165,6 +166,36 @@ TEST_F(UnitServiceTest, ATicketOutlastsATakeoverButNotAResumeOrARevocation) {
   expect_status_at_every_node(resumed, 200);
   ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(first.stream_id, done); }));
   expect_status_at_every_node(resumed, 403);
+}
+
+TEST_F(UnitServiceTest, APartitionedNodeServesNoStreamThatMayBeRevoked) {
+  const StreamGrant grant = AdmitStream();
+  const StreamGrant other_grant = AdmitStream();
+  std::vector<SimulatedHost*> servers = ListHosts(world_, "node");
+  std::ranges::copy(ListHosts(world_, "headend"), std::back_inserter(servers));
+  Callback<> end_partition = PartitionHost(GetNode(GetHolder(grant, 0)).host(), servers, Direction::kBoth);
+  world_.RunFor(1s);
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+  EXPECT_EQ(FetchStatus(grant, 0), 503);
+  end_partition();
+  world_.RunFor(5s);
+  EXPECT_EQ(FetchStatus(grant, 0), 403);
+  EXPECT_EQ(FetchStatus(other_grant, 0), 200);
+}
+
+TEST_F(UnitServiceTest, ARestartedNodeServesNoStreamBeforeItHasCaughtUp) {
+  const StreamGrant grant = AdmitStream();
+  SimulatedServer& holder = GetNode(GetHolder(grant, 0));
+  holder.Kill();
+  world_.RunFor(2s);
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+  std::ranges::for_each(cluster_.ListServers(""), &SimulatedServer::Kill);
+  holder.Start();
+  world_.RunFor(5s);
+  const HttpRequest request{.target = fmt::format("/units/{}/0/0", grant.ticket)};
+  const auto response =
+      world_.Await<HttpResponse>([&](auto done) { http_->Send(holder.host().name + ":7413", request, 1min, done); });
+  EXPECT_EQ(response.value().status, 503);
 }
 
 TEST_F(UnitServiceTest, FalseDeadlinesEarnOnlyTheReservationAndSpareCapacity) {
