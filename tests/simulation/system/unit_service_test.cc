@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -69,6 +70,11 @@ class UnitServiceTest : public testing::Test {
   }
   SimulatedServer& GetNode(SlotIndex slot) { return *cluster_.ListSlotHolders(0).at(slot); }
   std::string GetAddress(SlotIndex slot) { return GetNode(slot).host().name + ":7413"; }
+  Callback<> PartitionFromServers(SlotIndex slot) {
+    std::vector<SimulatedHost*> servers = ListHosts(world_, "node");
+    std::ranges::copy(ListHosts(world_, "headend"), std::back_inserter(servers));
+    return PartitionHost(GetNode(slot).host(), servers, Direction::kBoth);
+  }
 
   // Returns the function that aborts the request.
   Callback<> SendRequest(const StreamGrant& grant, SlotIndex slot, UnitIndex unit, std::string_view query,
@@ -171,9 +177,7 @@ TEST_F(UnitServiceTest, ATicketOutlastsATakeoverButNotAResumeOrARevocation) {
 TEST_F(UnitServiceTest, APartitionedNodeServesNoStreamThatMayBeRevoked) {
   const StreamGrant grant = AdmitStream();
   const StreamGrant other_grant = AdmitStream();
-  std::vector<SimulatedHost*> servers = ListHosts(world_, "node");
-  std::ranges::copy(ListHosts(world_, "headend"), std::back_inserter(servers));
-  Callback<> end_partition = PartitionHost(GetNode(GetHolder(grant, 0)).host(), servers, Direction::kBoth);
+  Callback<> end_partition = PartitionFromServers(GetHolder(grant, 0));
   world_.RunFor(1s);
   ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
   EXPECT_EQ(FetchStatus(grant, 0), 503);
@@ -181,6 +185,14 @@ TEST_F(UnitServiceTest, APartitionedNodeServesNoStreamThatMayBeRevoked) {
   world_.RunFor(5s);
   EXPECT_EQ(FetchStatus(grant, 0), 403);
   EXPECT_EQ(FetchStatus(other_grant, 0), 200);
+}
+
+TEST_F(UnitServiceTest, ExpectedFailureARevocationHoldsAtANodeThatHasJustBeenPartitioned) {
+  const StreamGrant grant = AdmitStream();
+  PartitionFromServers(GetHolder(grant, 0));
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+  const unsigned status = FetchStatus(grant, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, 200), "status");
 }
 
 TEST_F(UnitServiceTest, ARestartedNodeServesNoStreamBeforeItHasCaughtUp) {
