@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "node/positions/entry_query.h"
 #include "node/positions/position_frame.h"
 #include "node/positions/restore_detection.h"
 
@@ -75,9 +76,10 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::Posit
   if (!frame || frame->checkpoint_number() < checkpoint_number_) return {};
   checkpoint_number_ = frame->checkpoint_number();
   entries_.clear();
+  search_index_.clear();
   for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
     for (const auto& record : frame->records())
-      MergeStreamRecord(record, GetOrCreateEntry(entries_, GetStreamId(record))->record);
+      MergeIntoEntry(record, *GetOrCreateEntry(entries_, GetStreamId(record)));
     for (const auto& update : frame->updates()) {
       if (const EntryHandle entry = FindEntry(StreamId{update.stream_id()})) ApplyPositionUpdate(update, entry->record);
     }
@@ -104,10 +106,20 @@ PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
   return entry == entries_.end() ? nullptr : entry->second;
 }
 
+bool PositionLog::MergeIntoEntry(const proto::StreamRecord& record, Entry& entry) {
+  const SearchKeys previous_keys = ListSearchKeys(GetSearchFields(entry.record));
+  const bool has_changed = MergeStreamRecord(record, entry.record);
+  if (const SearchKeys keys = ListSearchKeys(GetSearchFields(entry.record)); keys != previous_keys) {
+    for (const uint32_t key : previous_keys) search_index_.erase({key, GetStreamId(record)});
+    for (const uint32_t key : keys) search_index_.emplace(key, GetStreamId(record));
+  }
+  return has_changed;
+}
+
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
   const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
   ObserveStartEpoch(record.viewer().start_epoch());
-  if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
+  if (MergeIntoEntry(record, *entry)) MarkChanged(entry);
   return entry;
 }
 
@@ -123,7 +135,10 @@ void PositionLog::MarkPositionChanged(const EntryHandle& entry) {
 }
 
 void PositionLog::EraseRecord(StreamId id) {
-  if (entries_.at(id).use_count() == 1) entries_.erase(id);
+  const EntryHandle& entry = entries_.at(id);
+  if (entry.use_count() > 1) return;
+  for (const uint32_t key : ListSearchKeys(GetSearchFields(entry->record))) search_index_.erase({key, id});
+  entries_.erase(id);
 }
 
 void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {

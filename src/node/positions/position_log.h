@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <array>
 #include <memory>
 #include <optional>
@@ -30,6 +32,8 @@ class PositionLog {
   // Lets its holder change a record without a lookup, and keeps that record in memory.
   using EntryHandle = std::shared_ptr<Entry>;
   using EntryMap = std::map<StreamId, EntryHandle>;
+  // Pairs of a search key (see ListSearchKeys) and the id of an entry that has it.
+  using SearchIndex = absl::btree_set<std::pair<uint32_t, StreamId>>;
   using VersionMap = std::map<uint64_t, uint64_t>;
 
   PositionLog(EventLoop& loop, Disk& disk);
@@ -38,6 +42,8 @@ class PositionLog {
   void Recover(Completion<> done);
 
   [[nodiscard]] const EntryMap& entries() const { return entries_; }
+  // Covers the shards' copies among entries(), which must change only through MergeRecord.
+  [[nodiscard]] const SearchIndex& search_index() const { return search_index_; }
   // Returns null if the record is not in memory.
   [[nodiscard]] EntryHandle FindEntry(StreamId id) const;
   // A commit of the merged record starts within kCommitInterval.
@@ -95,6 +101,8 @@ class PositionLog {
   Task<> RecoverFiles();
   // Applies the frames of `bytes` unless a later checkpoint has been replayed, and moves the last one to `last_frame`.
   Result<> ReplayFile(size_t file_index, ByteSpan bytes, proto::PositionFrame& last_frame);
+  // Merges `record` into `entry`, which is that of its id, and updates search_index_. Returns true after a change.
+  bool MergeIntoEntry(const proto::StreamRecord& record, Entry& entry);
   void ScheduleCommit();
   // Returns a frame with the pending changes, and clears them.
   std::string TakeChanges();
@@ -107,6 +115,7 @@ class PositionLog {
   EventLoop& loop_;
   Disk& disk_;
   EntryMap entries_;
+  SearchIndex search_index_;
   proto::CatchUpMark catch_up_mark_;
   proto::OwnerClaim claim_;
   uint64_t max_start_epoch_ = 0;

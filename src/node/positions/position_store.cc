@@ -191,12 +191,12 @@ void PositionStore::FindRecords(const proto::FindStreams& request, Completion<pr
 void PositionStore::FindEntries(const proto::EntryQuery& query, uint32_t cursor, Completion<proto::StreamPage> done) {
   const uint32_t query_end = query.has_bucket() ? query.bucket() + 1 : PositionArchive::kBucketCount;
   const uint32_t begin = std::max(cursor, query.bucket() << PageRange::kBucketShift);
+  const SearchKeys keys = ListSearchKeys(query);
   uint32_t end_bucket = query_end;
   FileSet files;
   if (query.includes_archive()) {
     // A page has one recent file, whose read is queued at once. A record that is missing from its bucket's index now
     // cannot leave that file before the read.
-    const SearchKeys keys = ListSearchKeys(query);
     const auto add_file = [&](PositionArchive::FileId file) {
       if (archive_.MayHaveMatch(file, keys)) files.insert(file);
     };
@@ -214,10 +214,15 @@ void PositionStore::FindEntries(const proto::EntryQuery& query, uint32_t cursor,
     return true;
   };
   proto::StreamPage page;
-  const PositionLog::EntryMap& entries = log_.entries();
-  for (auto next = entries.lower_bound(range->GetFirstId()); next != entries.end() && range->Contains(next->first);
-       ++next) {
-    if (is_match(GetSearchFields(next->second->record))) *page.add_records() = next->second->record;
+  const PositionLog::SearchIndex& index = log_.search_index();
+  std::set<StreamId> visited_ids;  // An entry may have several of the keys.
+  for (const uint32_t key : keys) {
+    for (auto next = index.lower_bound({key, range->GetFirstId()});
+         next != index.end() && next->first == key && range->Contains(next->second); ++next) {
+      if (!visited_ids.insert(next->second).second) continue;
+      const PositionLog::EntryHandle entry = log_.FindEntry(next->second);
+      if (entry && is_match(GetSearchFields(entry->record))) *page.add_records() = entry->record;
+    }
   }
   auto set_cursor = [range, query_end, done = std::move(done)](Result<proto::StreamPage> found) mutable {
     if (found && range->end() >> PageRange::kBucketShift < query_end) found->set_next_cursor(range->end());

@@ -435,6 +435,39 @@ TEST_F(PositionStoreTest, AnAccountWithManyCopiesInOneFileTakesSeveralPagesAndMi
   EXPECT_EQ(ids.size(), kCopyCount);
 }
 
+TEST_F(PositionStoreTest, TheSearchIndexFollowsAChangeOfLinkARestartAndTheArchiving) {
+  const auto count_matches = [this](uint64_t link_id, const std::string& account = "") {
+    proto::EntryQuery query;
+    query.set_link_id(link_id);
+    query.set_account(account);
+    return world.Await<proto::StreamPage>([&](auto done) { store->FindEntries(query, 0, done); })->records_size();
+  };
+  proto::StreamRecord copy = MakeReservedRecord(MakeId(0), 7);
+  copy.mutable_shard_entry()->set_stream_id(1);
+  copy.mutable_ticket()->set_link_id(100);
+  store->log().MergeRecord(copy);
+  EXPECT_EQ(count_matches(100), 1);
+  EXPECT_EQ(count_matches(100, copy.ticket().account()), 1);
+  ASSERT_TRUE(SyncLog());
+
+  copy.mutable_ticket()->set_resume_epoch(2);
+  copy.mutable_ticket()->set_link_id(200);
+  store->log().MergeRecord(copy);
+  EXPECT_EQ(count_matches(100), 0);
+  EXPECT_EQ(count_matches(200), 1);
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  EXPECT_EQ(count_matches(100), 0);
+  EXPECT_EQ(count_matches(200), 1);
+
+  copy.set_released_epoch(2);
+  copy.mutable_shard_entry()->set_final_epoch(2);
+  store->log().MergeRecord(copy);
+  world.RunFor(5min);
+  EXPECT_TRUE(store->log().entries().empty());
+  EXPECT_TRUE(store->log().search_index().empty());
+}
+
 TEST_F(PositionStoreTest, ImportsEndedStreamsIntoMemoryOnlyOnAFullDisk) {
   std::array<proto::StreamPage, 2> pages;
   *pages[0].add_records() = MakeRecord(MakeId(0), 7);
