@@ -211,21 +211,23 @@ Task<int64_t> AccountDirectory::ChooseSigningTime(proto::LinkClaims link) {
   co_return GetIssueTime(revocations.GetRevocationTime(link.account()), context_.loop.GetWallTime());
 }
 
-Task<> AccountDirectory::CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id) {
+Task<> AccountDirectory::CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id,
+                                        std::optional<StreamRecordMap> copies) {
   if (link_id == 0 || max_count == 0) co_return {};
-  proto::AccessShards request;
-  request.mutable_query()->set_link_id(link_id);
-  if (!account.empty()) request.mutable_query()->set_bucket(MakeAccountQuery(account).bucket());
-  const auto read = co_await shards_.AccessShard(GetLinkShard(link_id), std::move(request), kAvailable);
-  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return checked;
+  if (!copies) {
+    proto::AccessShards request;
+    *request.mutable_query() = MakeLinkQuery(link_id, account);
+    const auto read = co_await shards_.AccessShard(GetLinkShard(link_id), std::move(request), kAvailable);
+    if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return checked;
+    copies = RestoreStreamRecords(read->records);
+  }
   const auto is_counted = [&](const proto::StreamRecord& record) {
     return IsStreamActive(record) && !record.may_be_stale() && record.ticket().link_id() == link_id &&
            GetStreamId(record) != stream_id;
   };
-  StreamRecordMap copies = RestoreStreamRecords(read->records);
-  std::erase_if(copies, [&is_counted](const auto& entry) { return !is_counted(entry.second); });
-  if (copies.size() < max_count) co_return {};
-  const auto streams = co_await CompleteCopies(std::move(copies));
+  std::erase_if(*copies, [&is_counted](const auto& entry) { return !is_counted(entry.second); });
+  if (copies->size() < max_count) co_return {};
+  const auto streams = co_await CompleteCopies(std::move(*copies));
   if (std::ranges::count_if(*streams, is_counted) < max_count) co_return {};
   co_return MakeError(ErrorCode::kResourceExhausted, "the URL has {} playbacks, which is its limit; stop one and retry",
                       max_count);

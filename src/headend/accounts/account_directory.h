@@ -32,8 +32,9 @@ class AccountDirectory {
   // Returns LinkClaims.signed_unix_ms for a new `link`.
   Task<int64_t> ChooseSigningTime(proto::LinkClaims link);
   // Fails with kResourceExhausted if `link_id` has `max_count` active streams besides `stream_id`. `account` is the
-  // link's, or empty if that is unknown. A `max_count` of 0 is no limit.
-  Task<> CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id);
+  // link's, or empty if that is unknown. A `max_count` of 0 is no limit. Without `copies`, it reads the link's.
+  Task<> CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id,
+                        std::optional<StreamRecordMap> copies = {});
 
  private:
   Task<RecordList> ListStreams(std::string account, bool includes_archive);

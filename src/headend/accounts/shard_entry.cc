@@ -73,6 +73,13 @@ proto::EntryQuery MakeAccountQuery(std::string_view account) {
   return query;
 }
 
+proto::EntryQuery MakeLinkQuery(uint64_t link_id, std::string_view account) {
+  proto::EntryQuery query;
+  query.set_link_id(link_id);
+  if (!account.empty()) query.set_bucket(MakeAccountQuery(account).bucket());
+  return query;
+}
+
 proto::EntryQuery MakeStreamQuery(const proto::Ticket& ticket) {
   proto::EntryQuery query;
   query.set_stream_id(ticket.stream_id());

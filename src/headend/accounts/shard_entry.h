@@ -30,6 +30,8 @@ proto::StreamRecord RestoreStreamRecord(proto::StreamRecord entry);
 StreamRecordMap RestoreStreamRecords(const StreamRecordMap& entries);
 
 proto::EntryQuery MakeAccountQuery(std::string_view account);
+// Selects the copies in memory that have `link_id`. `account` is the link's, or empty if that is unknown.
+proto::EntryQuery MakeLinkQuery(uint64_t link_id, std::string_view account);
 // Selects the copy of the stream of `ticket`, which needs only its stream id and account.
 proto::EntryQuery MakeStreamQuery(const proto::Ticket& ticket);
 

@@ -80,6 +80,18 @@ Task<StreamRegistry::StreamCopy> StreamRegistry::ReadStream(proto::Ticket ticket
   co_return copy;
 }
 
+Task<StreamRegistry::StreamCopy> StreamRegistry::ReadLink(proto::Ticket ticket) {
+  std::map<ShardIndex, proto::AccessShards> requests;
+  AddRevocationIds(ticket, requests);
+  *requests[GetLinkShard(ticket.link_id())].mutable_query() = MakeLinkQuery(ticket.link_id(), ticket.account());
+  const auto read = co_await AccessShards(std::move(requests), kRevocations);
+  if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+  StreamCopy copy{.completeness = read->CheckConsistency(kRevocations),
+                  .link_streams = RestoreStreamRecords(read->records)};
+  copy.revocations.AddRecords(read->records);
+  co_return copy;
+}
+
 Task<StreamRegistry::StreamCopy> StreamRegistry::FindStream(StreamId id, uint64_t link_id,
                                                             ShardConsistency consistency) {
   proto::AccessShards request;

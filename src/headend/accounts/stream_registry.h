@@ -17,7 +17,8 @@ class StreamRegistry {
   struct StreamCopy {
     proto::StreamRecord record;  // See RestoreStreamRecord. Empty if there is none.
     RevocationSet revocations;
-    Result<> completeness;  // Fails unless the answers have the requested consistency.
+    Result<> completeness;                        // Fails unless the answers have the requested consistency.
+    std::optional<StreamRecordMap> link_streams;  // Only from ReadLink. See RestoreStreamRecords.
   };
 
   struct Registration {
@@ -34,6 +35,8 @@ class StreamRegistry {
   // Reads the copy of the stream with the id and account of `ticket`, and the revocations that may cover `ticket` or
   // `link_id`. With a stream id of 0, it reads only the latter. Fails if the answers lack even kAvailable.
   Task<StreamCopy> ReadStream(proto::Ticket ticket, uint64_t link_id, ShardConsistency consistency);
+  // As ReadStream, for a `ticket` with a link and no stream id. The same requests read the link's copies in memory.
+  Task<StreamCopy> ReadLink(proto::Ticket ticket);
   // As ReadStream, for a stream whose account is unknown.
   Task<StreamCopy> FindStream(StreamId id, uint64_t link_id, ShardConsistency consistency);
 

@@ -283,7 +283,11 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
     const Result<> built = co_await registry_.ConfirmShardsAreBuilt();
     if (!built) co_return ForwardError(built);
   }
-  const auto copy = co_await registry_.ReadStream(ticket, /*link_id=*/0, ShardConsistency::kRevocations);
+  const bool has_link_limit = ticket.link_id() != 0 && request.max_link_streams() != 0;
+  const Task<StreamRegistry::StreamCopy> read =
+      has_link_limit && !has_key ? registry_.ReadLink(ticket)
+                                 : registry_.ReadStream(ticket, /*link_id=*/0, ShardConsistency::kRevocations);
+  auto copy = co_await read;
   if (!copy) co_return ForwardError(copy);
   if (ticket.issue_unix_ms() == 0 && !ticket.account().empty()) {
     const int64_t revocation_unix_ms = copy->revocations.GetRevocationTime(ticket.account());
@@ -295,8 +299,8 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
   }
   if (copy->revocations.CoversTicket(ticket)) co_return MakeRevokedUrlError();
   const StreamId id{copy->record.has_ticket() ? copy->record.ticket().stream_id() : ticket.stream_id()};
-  const Result<> limited =
-      co_await accounts_.CheckLinkLimit(request.link_id(), request.account(), request.max_link_streams(), id);
+  const Result<> limited = co_await accounts_.CheckLinkLimit(
+      request.link_id(), request.account(), request.max_link_streams(), id, std::move(copy->link_streams));
   if (!limited) co_return ForwardError(limited);
 
   // 2. Reserve.
