@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -31,7 +33,7 @@ class PositionLog {
   };
   // Lets its holder change a record without a lookup, and keeps that record in memory.
   using EntryHandle = std::shared_ptr<Entry>;
-  using EntryMap = std::map<StreamId, EntryHandle>;
+  using EntryMap = absl::btree_map<StreamId, EntryHandle>;  // Insertions and erasures invalidate its iterators.
   // Pairs of a search key (see ListSearchKeys) and the id of an entry that has it.
   using SearchIndex = absl::btree_set<std::pair<uint32_t, StreamId>>;
   using VersionMap = std::map<uint64_t, uint64_t>;
