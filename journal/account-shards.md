@@ -82,7 +82,7 @@ After a fault, the last two columns count from 5 s on, and omit the starts of ti
 missed a timeout while the titles were published. At 6 groups and 1,000 a second, 280 a second completed and the rest timed out: retries and hedges add load, and nothing sheds it.
 
 An operation is about 113 requests to nodes, of which 96 are six rounds to 16 nodes of the shard: signing, the URL check, the read before the reservation, the
-registration, the list and its revocations. At the CPU times above, 5,000 a second would need about 70 cores in the cluster. Not yet tried, in the order of their expected gain:
+registration, the list and its revocations. At the CPU times above, 5,000 a second would need about 70 cores in the cluster. [start-cost.md](start-cost.md) has later profiles. Not yet tried, in the order of their expected gain:
 
 1. Batch the requests to one group, as `PositionQuorum` does. That helps small clusters most.
 2. A synced write is on six nodes of eight, so three current ones suffice for a read, once imports wait for six too. That halves five of the rounds.

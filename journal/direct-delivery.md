@@ -111,7 +111,7 @@ The host's load varies too much for alternate runs to show 2%. So these four bui
 
 Three alternate rounds on an otherwise quiet host, at `90893ff6`, gave nginx 3.80, 3.65 and 3.67, and Stripecast 1.98, 2.23 and 2.73, with 280, 205 and 10 s of stolen CPU time. That commit has one report for each unit, but
 interleaved titles in scenarios, and none of the three changes above. **Stripecast has not reached nginx's figure in any run.** It has more wakeups, which stolen time makes expensive. The next candidates are the two thread changes of each report
-in the gateway, its fan-out to all nodes, and the two TLS handshakes of each player with each node.
+in the gateway, its fan-out to all nodes, and the two TLS handshakes of each player with each node. [start-cost.md](start-cost.md) has a later profile.
 
 ### Capacity
 

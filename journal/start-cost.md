@@ -1,0 +1,79 @@
+# The CPU cost of a start
+
+Status: four causes are removed. **All three goals are still missed:** 3 ms for a start through a gateway, no more CPU time than 0.3.0 for library viewers, and nginx's figure for direct delivery.
+
+All runs had TLS and one group of 7+1, on eight cores of a host with a load average of 100 to 140. The builds of each table ran at the same time, once. On that host a wakeup costs several times what
+it does on an idle one, so only the ratios and counts carry over. Profiles are from `perf record -e cpu-clock` on the servers, without call graphs.
+
+## Problem
+
+With 250 library viewers, the nodes used 19% more CPU time than those of 0.3.0 (0.440 against 0.371 cores), and the head-end's traffic was twice as high.
+
+**Wrong guesses.** `PositionLog::FindEntry` had 0.16% of the samples, and the shards have no poll that matters. The profiles of both releases had the same shape: 55% in the kernel, led by context switches and wakeups. A profile
+does not show whose messages those are; counting the requests by method in `RpcServer` did. The scenario's titles were 120 s long, so it started and stopped 2.6 streams a second, and the cost was theirs.
+
+| Requests to one node in 5 s | At 31 starts a second | At 2.6 |
+|---|---|---|
+| `AnnounceLogVersion` | 1,810 | 245 |
+| `AccessShards` | 494 | 54 |
+| `PeerHeartbeat` | 175 | 175 |
+| `ReadStreams` | 170 | 33 |
+| `WriteStreams` | 104 | 33 |
+
+## Changes
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| Each sync [announced the log's version](bugs/streams-snapshot-validates-old-disk.md) to seven peers. A start has two syncs on eight nodes, which made 112 messages | One announcement at once, and then the latest version every 0.5 s | 12% of the nodes' CPU time at 27 library starts a second, 3% at 2.6, none at 0.3. The next two changes do not affect library viewers |
+| The limit of a URL without an account has no bucket, so each node read all of its records for each start: 6% of all samples with fewer than 900 streams, and linear in their number | An index of the copies in memory, by the archive's search keys | That scan is gone |
+| An admission read a link's revocations, and then its streams, from the same nodes | One request | One round of five; not measured alone |
+| `std::map` for the log's entries | `absl::btree_map` | Lookups fell from 1.0% to 0.45% of a direct delivery profile, which is below the noise of its total |
+
+The first change has a price. A revert of a volume goes unnoticed if its node ends within 0.5 s of the first commit after the snapshot; before, that was the time to send a message. Announcing the periodic commits only every few seconds
+would save more, but positions could then fall back that far without an error, so it was rejected.
+
+## Results
+
+| 250 library viewers; nodes' cores | 0.3.0 | Before | After the first three changes |
+|---|---|---|---|
+| 27 starts a second, during the ramp | 0.744 | 0.991 | 0.873 |
+| 2.6 starts a second (titles of 120 s) | 0.345 | 0.411 | 0.397 |
+| 0.3 starts a second (a title of 40 min) | 0.302 | 0.313 | 0.314 |
+
+The head-end's traffic is unchanged: 0.86 against 0.53 Mbit/s in the last row.
+
+A start through a gateway is a new connection, the master playlist of a signed URL without an account, two media playlists and two init segments. It transfers no media segment. Each row is 300 sequential starts, less the idle rate.
+
+| Milliseconds for each start | Gateway | Nodes | Head-end | Times that a node's thread ran |
+|---|---|---|---|---|
+| Before | 4.2 | 18.1 | 3.3 | 238 |
+| After | 3.4 | 8.0 | 2.4 | 180 |
+| After, with the master playlist alone | 3.0 | 11.6 | 2.9 | 178 |
+
+The last two rows give the nodes the same work, so their difference is the noise, and the nodes' gain is 35 to 55%. The gateway's code did not change. The other four files cost it about 0.4 ms.
+
+**The earlier figure of 7.6 ms for the gateway was partly the client's.** The host's OpenSSL configuration made Python offer P-384: that run took 7.4 ms, of which 2.7 in libcrypto. The rows above use P-256; browsers offer X25519.
+
+| 300 loaders, titles of 300 s with tracks; nodes' cores | Before | After the first three changes | After all |
+|---|---|---|---|
+| 33 starts a second | 1.309 | 1.085 | 1.065 |
+| 1.6 starts a second | 0.563 | 0.532 | 0.533 |
+
+The gateway took 0.09 cores and the head-end 0.04 in the last row. `server_gbit_per_cpu_s` was 1.96, 2.00 and 1.95, so it shows no gain; fixed costs dominate at this size. The last profile has the nodes' kernel at 39%, their own code at 13%, libc at 9%,
+libcrypto at 8%, AES-GCM at 4.5%, the gateway at about 13% and the head-end at about 5%.
+
+## What remains, in the order of the expected gain
+
+None of these was tried.
+
+1. **Put the log's version in `PeerHeartbeat`.** That removes the remaining 14 messages a second on each node, beside its 35 heartbeats, and shortens the window above to 0.2 s. I estimate them at 3 of the 4 points that steady playback has lost.
+2. **Fewer nodes in each round.** A start still has five rounds to eight nodes: the URL check, the link's read, the reservation, the registration and the gateway's watch, with an account also the stored use. The shard's rounds go to 16 nodes in a
+   larger cluster. Each request wakes a node, at about 0.1 ms here, so 3 ms needs most of them gone or batched. [account-shards.md](account-shards.md) lists the options. The gateway's URL check cannot simply be dropped:
+   it fails unless the revocations are complete, and the admission does not.
+3. **One sync for the reservation and the registration** where the stream's group holds its shard, as in every cluster of up to three groups.
+4. **One job for a commit.** `Disk::Write` and `Disk::SyncFile` each open the file and cross to a worker and back, which is four wakeups for each sync.
+5. **The end of a stream** costs a read, a synced write and a copy, each to eight nodes, in batches of 250 ms.
+6. **Direct delivery.** Reports already share the gateway's messages to the nodes, since loaders report at the start of a unit. The two thread changes of each report and the 16 handshakes of each player remain.
+7. The limit of a URL returns all of that URL's active streams from each node, so a start costs time in proportion to them.
+
+Short runs also include the nodes' CPU calibrations, which repeat after 5, 10 and 20 s in both releases. `MeasureTransfer` tops the node's own symbols for that reason alone.
