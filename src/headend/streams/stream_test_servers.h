@@ -34,6 +34,7 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }
+  [[nodiscard]] SlotMask GetConnectedSlots() const override { return GetErasureScheme(config).GetAllSlots(); }
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return {}; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   [[nodiscard]] std::vector<std::string> ListFormerHolderAddresses() const override { return {}; }
