@@ -1,6 +1,6 @@
 # The CPU cost of a start
 
-Status: four causes are removed. **All three goals are still missed:** 3 ms for a start through a gateway, no more CPU time than 0.3.0 for library viewers, and nginx's figure for direct delivery.
+Status: three causes are removed. The fix of a fourth, the announcements, is measured but [not merged](#why-the-announcements-are-still-sent-for-each-commit). **All three goals are still missed:** 3 ms for a start through a gateway, no more CPU time than 0.3.0 for library viewers, and nginx's figure for direct delivery.
 
 All runs had TLS and one group of 7+1, on eight cores of a host with a load average of 100 to 140. The builds of each table ran at the same time, once. On that host a wakeup costs several times what
 it does on an idle one, so only the ratios and counts carry over. Profiles are from `perf record -e cpu-clock` on the servers, without call graphs.
@@ -24,15 +24,23 @@ does not show whose messages those are; counting the requests by method in `RpcS
 
 | Cause | Change | Its own gain |
 |---|---|---|
-| Each sync [announced the log's version](bugs/streams-snapshot-validates-old-disk.md) to seven peers. A start has two syncs on eight nodes, which made 112 messages | One announcement at once, and then the latest version every 0.5 s | 12% of the nodes' CPU time at 27 library starts a second, 3% at 2.6, none at 0.3. The next two changes do not affect library viewers |
+| Each sync [announced the log's version](bugs/streams-snapshot-validates-old-disk.md) to seven peers. A start has two syncs on eight nodes, which made 112 messages | Not merged: one announcement at once, and then the latest version every 0.5 s | 12% of the nodes' CPU time at 27 library starts a second, 3% at 2.6, none at 0.3. The next two changes do not affect library viewers |
 | The limit of a URL without an account has no bucket, so each node read all of its records for each start: 6% of all samples with fewer than 900 streams, and linear in their number | An index of the copies in memory, by the archive's search keys | That scan is gone |
 | An admission read a link's revocations, and then its streams, from the same nodes | One request | One round of five; not measured alone |
 | `std::map` for the log's entries | `absl::btree_map` | Lookups fell from 1.0% to 0.45% of a direct delivery profile, which is below the noise of its total |
 
-The first change has a price. A revert of a volume goes unnoticed if its node ends within 0.5 s of the first commit after the snapshot; before, that was the time to send a message. Announcing the periodic commits only every few seconds
+### Why the announcements are still sent for each commit
+
+Any change of the messages shifts the simulator's random sequence, and with this one `PathPacingTest.RandomLossOnAShortPathCausesNoLimit` fails with 3 limited units instead of 0. That test passes by the choice of its seed: **19 of seeds 1 to 64 fail,
+both with and without the change,** with 1 to 5 units. The likely cause is that the simulator loses whole segments of up to 45 packets, so that two losses exceed `PathPacer`'s allowance of 20 kB. A bound on the mean of many seeds would
+be less strict than 0, so the simulator's losses or the pacer need a fix first.
+
+The change also has a price. A revert of a volume goes unnoticed if its node ends within 0.5 s of the first commit after the snapshot; before, that was the time to send a message. Announcing the periodic commits only every few seconds
 would save more, but positions could then fall back that far without an error, so it was rejected.
 
 ## Results
+
+Unless a row says otherwise, "after" includes the limit on announcements. Without it, library viewers cost what they did before.
 
 | 250 library viewers; nodes' cores | 0.3.0 | Before | After the first three changes |
 |---|---|---|---|
@@ -50,7 +58,15 @@ A start through a gateway is a new connection, the master playlist of a signed U
 | After | 3.4 | 8.0 | 2.4 | 180 |
 | After, with the master playlist alone | 3.0 | 11.6 | 2.9 | 178 |
 
-The last two rows give the nodes the same work, so their difference is the noise, and the nodes' gain is 35 to 55%. The gateway's code did not change. The other four files cost it about 0.4 ms.
+A later round had the merged build too:
+
+| Milliseconds for each start | Gateway | Nodes | Head-end | Times that a node's thread ran |
+|---|---|---|---|---|
+| Before | 4.2 | 17.2 | 3.2 | 235 |
+| As merged | 3.5 | 11.4 | 2.4 | 219 |
+| With the limit on announcements | 4.2 | 11.0 | 2.7 | 177 |
+
+Builds that give a server the same work differ by up to a third here, so the counts are the better measure. The gateway's code did not change, and its cost for the four files after the master playlist is within that noise.
 
 **The earlier figure of 7.6 ms for the gateway was partly the client's.** The host's OpenSSL configuration made Python offer P-384: that run took 7.4 ms, of which 2.7 in libcrypto. The rows above use P-256; browsers offer X25519.
 
@@ -66,7 +82,7 @@ libcrypto at 8%, AES-GCM at 4.5%, the gateway at about 13% and the head-end at a
 
 None of these was tried.
 
-1. **Put the log's version in `PeerHeartbeat`.** That removes the remaining 14 messages a second on each node, beside its 35 heartbeats, and shortens the window above to 0.2 s. I estimate them at 3 of the 4 points that steady playback has lost.
+1. **Put the log's version in `PeerHeartbeat`.** That removes all announcements, at least 17 a second on each node beside its 35 heartbeats, with a window of 0.2 s instead of the 0.5 s above. It shifts the simulator's sequence too. I estimate them at 3 of the 4 points that steady playback has lost.
 2. **Fewer nodes in each round.** A start still has five rounds to eight nodes: the URL check, the link's read, the reservation, the registration and the gateway's watch, with an account also the stored use. The shard's rounds go to 16 nodes in a
    larger cluster. Each request wakes a node, at about 0.1 ms here, so 3 ms needs most of them gone or batched. [account-shards.md](account-shards.md) lists the options. The gateway's URL check cannot simply be dropped:
    it fails unless the revocations are complete, and the admission does not.
