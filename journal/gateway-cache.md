@@ -38,6 +38,12 @@ learn that nothing has changed. So the lease belongs to the connection:
 - A lease counts from the time of its request, on the monotonic and on the wall clock, since the first stops while a machine is suspended.
   It is checked just before a response is written, cache hits included.
 
+A valid lease does not show that a restart is complete. Nodes accept a playback's old ticket as soon as they store its successor, so the first design answered
+before the head-end did. Then the account's shard did not list the stream yet. In a group of four, whose read quorum is two, a repeated stop also reached two nodes
+before the ticket that it was to end; they kept that ticket, and the next report was acknowledged for a stream that stayed stopped. The history recorder found both. A first
+guard, which limited a stop's ticket to stops, missed them because the gateway never received that ticket. Now a request waits for the grant, unless enough nodes
+have never rejected the old ticket. It cannot always wait, because a node that has missed an admission rejects the ticket too, and playback must need no head-end.
+
 ## No owner
 
 A playback's URL has its ticket and the addresses of `parity_count` + 2 nodes, so a gateway that starts without head-ends can serve it. The first design

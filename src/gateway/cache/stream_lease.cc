@@ -55,6 +55,15 @@ bool StreamLease::CheckValidity() {
   return false;
 }
 
+bool StreamLease::MayFollowRestart() const {
+  const QuorumPolicy quorums = GetQuorumPolicy(group_->config());
+  // In a small group, a read quorum can have stored the later ticket before the watch arrives.
+  const SlotMask slots = accepting_slots_ & ~stale_slots_;
+  return stale_slots_ != 0 && !(quorums.IsReadQuorum(slots) && quorums.IsMarkerWriteQuorum(slots));
+}
+
+bool StreamLease::WasReleased() const { return !GetQuorumPolicy(group_->config()).IsReadQuorum(~stale_slots_); }
+
 uint32_t StreamLease::GetHoldMilliseconds() const {
   return std::clamp<Duration>(hold_end_time_ - group_->loop().Now(), 0s, kMaxStreamHold) / 1ms;
 }
@@ -114,6 +123,7 @@ void StreamLease::HandleFence(SlotIndex slot, const proto::WatchNotice& notice) 
     accepting_slots_ &= ~GetSlotBit(slot);
     refusing_slots_ |= GetSlotBit(slot);
     refusal_ = DecodeError(notice.error());
+    if (refusal_->code == ErrorCode::kStaleTicket) stale_slots_ |= GetSlotBit(slot);
     return;
   }
   if (accepting_slots_ == 0) inherited_hold_end_time_ = group_->loop().Now() + (notice.hold_ms() * 1ms);

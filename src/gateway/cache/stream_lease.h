@@ -25,6 +25,10 @@ class StreamLease {
 
   // If the result is false, `on_change` also runs after the group's next lease.
   [[nodiscard]] bool CheckValidity();
+  // Nodes that have rejected the ticket as stale accept it again once they store a later ticket of the stream. The
+  // first returns whether the validity may stem from that; the second, whether it must.
+  [[nodiscard]] bool MayFollowRestart() const;
+  [[nodiscard]] bool WasReleased() const;
   // Keeps the stream's reservation until `end_time` and the head-end's reconnect_grace_s after it, and claims the
   // playback from other gateways.
   void HoldStream(TimePoint end_time);
@@ -64,6 +68,7 @@ class StreamLease {
   uint64_t watch_id_;
   SlotMask accepting_slots_ = 0;
   SlotMask refusing_slots_ = 0;
+  SlotMask stale_slots_ = 0;  // Those that have ever answered kStaleTicket.
   std::optional<Error> refusal_;
   std::optional<Error> position_refusal_;
   bool is_served_elsewhere_ = false;

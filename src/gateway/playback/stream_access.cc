@@ -47,7 +47,7 @@ StreamAccess::StreamAccess(const PlaybackContext& context, const proto::Playback
 
 void StreamAccess::AdoptGrant(const StreamGrant& grant) {
   is_ticket_for_stop_ = false;
-  if (lease_ && lease_->ticket() == grant.ticket && !lease_->refusal())
+  if (lease_ && lease_->ticket() == grant.ticket && !lease_->refusal() && !lease_->WasReleased())
     return lease_->group()->AddAddresses(grant.group);
   OpenLease(grant.ticket, grant.group);
 }
@@ -106,7 +106,15 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
   const auto is_for_stop_only = [&] {
     return is_ticket_for_stop_ && need.restart != Restart::kForStop && !lease_->refusal();
   };
-  while (!lease_ || is_for_stop_only() || !is_sufficient(*lease_)) {
+  // The nodes accept the old ticket as soon as they store the new one. The restart is complete only with the grant:
+  // until then, it may lack a write quorum, and the account's shard may neither list nor permit it.
+  bool has_requested_restart = false;
+  const auto awaits_grant = [&] {
+    const std::shared_ptr<Renewal> current = renewal_.lock();
+    if (current && !current->is_done && current->need.restart != Restart::kNever) return lease_->MayFollowRestart();
+    return has_requested_restart && lease_->WasReleased();
+  };
+  while (!lease_ || is_for_stop_only() || awaits_grant() || !is_sufficient(*lease_)) {
     if (lease_ && HasRefusal(*lease_, ErrorCode::kPermissionDenied)) co_return std::unexpected(*lease_->refusal());
     if (scope.start_time < stop_time_ && need.restart != Restart::kForStop) need.restart = Restart::kNever;
     if (renewal && renewal->is_done) {
@@ -125,9 +133,10 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
       renewal.reset();
     }
     // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
-    const bool needs_headend =
-        !lease_ || lease_->refusal() || is_for_stop_only() || loop.Now() >= start_time + kLeaseTimeout;
+    const bool needs_headend = !lease_ || lease_->refusal() || is_for_stop_only() || awaits_grant() ||
+                               loop.Now() >= start_time + kLeaseTimeout;
     if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) renewal = StartRenewal(need);
+    has_requested_restart |= renewal && renewal->need.restart != Restart::kNever;
     const Result<> woken = co_await waiter_.Wait(scope, cause.message);
     if (!woken && cause.code == ErrorCode::kResourceExhausted) co_return std::unexpected(cause);
     if (!woken) co_return woken;

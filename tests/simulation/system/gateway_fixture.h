@@ -151,10 +151,12 @@ class GatewayFixture : public ContinuityFixture {
   }
 
   // Starts a playback through a link of its own, and returns the claims of its URL.
-  Result<proto::PlaybackClaims> StartPlayback(SimulatedGateway& gateway, const std::string& title) {
+  Result<proto::PlaybackClaims> StartPlayback(SimulatedGateway& gateway, const std::string& title,
+                                              const std::string& account = "") {
     proto::LinkClaims link;
     link.set_link_id(++last_link_id_);
     link.set_title(title);
+    link.set_account(account);
     link.set_expiry_unix_s((gateway.process.loop().GetWallTime() + 24h).time_since_epoch() / 1s);
     return world_.Await<proto::PlaybackClaims>([&](auto done) {
       gateway.starter.StartPlayback(link, StreamId{}, {MakeOpenConnection()},

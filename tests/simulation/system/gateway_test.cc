@@ -1,3 +1,5 @@
+#include <random>
+
 #include "tests/simulation/system/gateway_fixture.h"
 
 namespace stripecast {
@@ -168,6 +170,37 @@ TEST_F(GatewayTest, PlaysThroughAPausedNode) {
 }
 TEST_F(GatewayTest, PlaysThroughASlowNode) {
   ExpectNoStallThrough([this] { GetNode(2).host().link_mbit = 0.1; });
+}
+
+// Two nodes are a read quorum, so that the lease can be valid before a write quorum has a new ticket.
+class GroupOfFourGatewayTest : public GatewayTest {
+ protected:
+  GroupOfFourGatewayTest() : GatewayTest(MakePlan(4)) {}
+
+  size_t CountActiveStreams(const std::string& account) {
+    const ApiRequest request{.target = fmt::format("/v1/accounts/{}/streams", account)};
+    return world_.Await<Json>([&](auto done) { backend_->Call(request, done); }).value().at("streams").size();
+  }
+};
+
+TEST_F(GroupOfFourGatewayTest, AReportAfterStopsIsAcknowledgedOnlyOnceTheStreamIsActiveAndListed) {
+  gateway_.process.host().network_jitter = 2ms;
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    SCOPED_TRACE(round);
+    const std::string account = fmt::format("account-{}", round);
+    const proto::PlaybackClaims claims = StartPlayback(gateway_, "film", account).value();
+    for (SimulatedServer* server : cluster_.ListServers("")) server->host().network_jitter = (random() % 3) * 20ms;
+    for (int stop = 0; stop <= round % 2; ++stop) {
+      ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kStopped));
+      world_.RunFor((random() % 2) * 1500ms);  // The gateway forgets a stopped playback within a second.
+    }
+    ASSERT_TRUE(Report(gateway_, claims, 20s, PlayerState::kPlaying));
+    EXPECT_EQ(CountActiveStreams(account), 1);
+    world_.RunFor(1s);
+    EXPECT_EQ(LookUpStream(claims).state(), "playing");
+    ASSERT_TRUE(Report(gateway_, claims, 30s, PlayerState::kStopped));
+  }
 }
 
 class DualParityGatewayTest : public GatewayTest {
