@@ -94,7 +94,9 @@ registration, the list and its revocations. At the CPU times above, 5,000 a seco
 | The same with a move that ends before its copies | 9 of 9 fail |
 | History recorder, seed 701, three groups of five, 240 s | No violation in 199,359 checks |
 | Seed 702, four groups of four, 300 s | 28 of 284,565. 21 were entries with `is_stale`, which the checker did not know yet. In 7, a gateway had acknowledged a playing report with the ticket of a stop, so the stream stayed stopped |
-| Seed 702 again, after a change of the gateway for that | 2 of that kind remain, each a playing report within a second of a stop, with the cause not found. The checks of titles' bytes failed throughout, also without faults; ingest had just made tracks its default |
+| Seed 702 again, after a change of the gateway for that | 2 remained: the gateway [did not wait for the grant](gateway-cache.md#leases). The checks of titles' bytes failed throughout, because they expected the source's bytes of a title with tracks |
+| Seed 702 with both repaired, and with rules for stale entries | No violation in 275,135 checks |
+| Seed 711, three groups of four | 1 of 251,188: a segment request that was aborted at one gateway, just before a stop at the other, restarted the stream. Probably its connection [still looked open](bugs/streams-abandoned-requests.md) |
 
 ## Moving a playing stream (not built)
 

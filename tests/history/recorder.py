@@ -33,8 +33,9 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from itertools import chain
 from pathlib import Path
-from urllib.parse import quote, urljoin
+from urllib.parse import quote, urljoin, urlsplit
 
 from tests.history.stream_limits import ACCOUNT_PREFIX, LimitChecker, LimitedClient
 from tests.support.api_calls import count_replicas, fetch_title_names, poll_status
@@ -46,6 +47,7 @@ from tests.support.media_files import generate_film
 from tests.support.polling import poll_until, wait_until
 from tests.support.programs import PROGRAM_DIRECTORY
 from tests.support.subscription import SUBSCRIBED_FIELD, send_subscription
+from tests.support.title_tracks import assert_same_media, export_to_file
 from tests.support.title_transfers import export_sha256
 
 
@@ -57,6 +59,13 @@ CONTROL_FAULTS = (
 ).split()
 EXCLUSIVE_FAULTS = ["power_loss", "kill_all", "kill_all_with_late_node", "two_nodes", "fault_burst", "control_burst"]
 OUTAGE_FAULTS = {"power_loss", "kill_all", "kill_all_with_late_node", "two_nodes", "fault_burst"}
+# A group may be unavailable during these: it has too few nodes, its owner cannot reach them, or no head-end knows it.
+GROUP_FAULTS = OUTAGE_FAULTS | set(
+    "isolate_headend cut_headend_from_group control_burst kill_all_headends wipe_etcd restore_etcd".split()
+)
+HEADEND_VIEW_FAULTS = {"kill_headend", "pause_headend"}  # The same, but only for the affected head-end.
+# A group copies a position to the account's shard every 30 s, and soon after a stop.
+MAX_COPY_AGE_S, MAX_FINAL_COPY_DELAY_S = 35, 3
 LONG_TITLE = "static-long"
 DELETED_FILM_ERROR = "is now another one"
 
@@ -100,7 +109,10 @@ class Recorder:
         self.ports, self.processes = {name: self.read_ports(name) for name in self.names}, {}
         self.static_titles = [f"static-{index}" for index in range(4)]
         self.mutable_titles = ["a", "b/c", "caf\u00e9", "d e", "f", "g"]
-        self.films, self.payloads, self.film_by_sha256 = [], [], {}
+        self.films, self.film_by_sha256 = [], {}
+        self.payloads = (
+            []
+        )  # By film, rendition and unit: the payloads of the unit's `mdat` boxes, with the video first.
         self.last_table_number = 0
 
     def read_etcd_config(self, name):
@@ -150,11 +162,40 @@ class Recorder:
                 for index, bitrate in enumerate(bitrates)
             ]
             self.films.append(paths)
-            self.payloads.append([list_payloads(path.read_bytes()) for path in paths])
-            self.film_by_sha256[hashlib.sha256(paths[0].read_bytes()).hexdigest()] = film
-        for film, title in enumerate(self.static_titles + self.mutable_titles):
-            self.run_recorded("write_title", ["ingest", *self.films[film], "--title", title], title=title, film=film)
-        self.run_recorded("write_title", ["ingest", *self.films[-1], "--title", LONG_TITLE], title=LONG_TITLE, film=10)
+        for film, title in enumerate([*self.static_titles, *self.mutable_titles, LONG_TITLE]):
+            paths = self.films[film]
+            self.run_recorded("write_title", ["ingest", *paths, "--title", title], title=title, film=film)
+            references = paths if len(paths) == 1 else self.export_references(title, paths)
+            self.film_by_sha256[hashlib.sha256(references[0].read_bytes()).hexdigest()] = film
+            payloads = [list_payloads(path.read_bytes()) for path in references]
+            box_count = 1 if len(paths) == 1 else 2
+            self.payloads.append([list(zip(*[iter(boxes)] * box_count)) for boxes in payloads])
+
+    def export_references(self, title, sources):
+        """Returns the export of each rendition of a title with tracks, after a comparison with its source file.
+
+        Ingest stores a single file unchanged, but splits each fragment of several files into video and audio.
+        """
+        exports = []
+        for rendition, source in enumerate(sources):
+            export = export_to_file(self.cluster, title, source.with_suffix(".export.mp4"), "--rendition", rendition)
+            payloads = list_payloads(export.read_bytes())
+            units = [video + audio for video, audio in zip(payloads[::2], payloads[1::2], strict=True)]
+            assert units == list_payloads(source.read_bytes()), f"the samples of {export} differ from those of {source}"
+            assert_same_media(source, export)
+            exports.append(export)
+        return exports
+
+    def find_films_of_segment(self, content, renditions, number):
+        """Returns the films that have the video of `content` as unit `number` in the slice `renditions`."""
+        payload = b"".join(list_payloads(content))
+        return [
+            film
+            for film, sources in enumerate(self.payloads)
+            for units in sources[renditions]
+            for unit in units[number:][:1]
+            if payload and (payload == unit[0] if len(unit) > 1 else unit[0].startswith(payload))
+        ]
 
     def choose_title(self, generator):
         return generator.choices(self.static_titles + self.mutable_titles, [12, 4, 2, 1, 2, 2, 1, 1, 1, 1])[0]
@@ -343,7 +384,7 @@ class Recorder:
         films = [
             film
             for film, renditions in enumerate(self.payloads)
-            if units and any(source[units[0][0] :][: len(payloads)] == payloads for source in renditions)
+            if units and any(list(chain(*source[units[0][0] :]))[: len(payloads)] == payloads for source in renditions)
         ]
         admission = next((event for event in events if event.get("event") == "admitted"), {})
         error = " ".join(event["message"] for event in events if event.get("event") == "error")
@@ -830,18 +871,32 @@ class GatewayClient:
         number = number or self.generator.randrange(44 if playback["title"].startswith("static") else 5)
 
         def describe_segment(content):
-            payload = b"".join(list_payloads(content))
-            return {
-                "films": [
-                    film
-                    for film, renditions in enumerate(self.recorder.payloads)
-                    if payload
-                    and any(payload in unit for source in renditions[rendition:][:1] for unit in source[number:][:1])
-                ]
-            }
+            return {"films": self.recorder.find_films_of_segment(content, slice(rendition, rendition + 1), number)}
 
+        if playback["segment_map"]:
+            self.fetch_unit(playback, number)
         path = playback["path"] + f"{rendition}/0/{number}.m4s"
         self.call_gateway("segment", "GET", path, None, describe_segment, number=number, **playback["ids"])
+
+    def fetch_segment_map(self, path):
+        """Returns the map of the playback's first video track if it lists nodes, or else None."""
+        status, playlist = self.call_gateway("playlist", "GET", path + "master.m3u8")
+        if status != 200:
+            return None
+        track_path = re.search("^tracks/[^/]+/", playlist.decode(), re.MULTILINE)[0]
+        status, segment_map = self.call_gateway("segment_map", "GET", path + track_path + "map.json")
+        return segment_map if status == 200 and "nodes" in segment_map else None
+
+    def fetch_unit(self, playback, number):
+        """Asks the unit's holder or its alternate. A node's error is not final, so the event has no `status`."""
+        start, nodes, track = get_time(), playback["segment_map"]["nodes"], playback["segment_map"]["track"]
+        slot, path = nodes["holders"][number], f"/units/{nodes['ticket']}/{track}/{number}"
+        if self.generator.random() < 0.3:
+            slot, path = nodes["alternates"][number], f"{path}?avoid={1 << slot}"
+        status, content = send_request(urlsplit(nodes["node_urls"][slot]).netloc, "GET", path, timeout_s=1)
+        films = self.recorder.find_films_of_segment(content, slice(None), number) if status == 200 else []
+        fields = {"account": self.account, "number": number, "films": films, **playback["ids"]}
+        self.recorder.record_event("unit", start, status=None, node_status=status, **fields)
 
     def start_playback(self, link=None, title=None):
         is_link_given = bool(link)
@@ -861,6 +916,8 @@ class GatewayClient:
         body = {"title": previous["title"] if previous else title or self.recorder.choose_title(self.generator)}
         if previous:
             body["stream_id"] = previous["ids"]["stream_id"]
+        if self.generator.random() < 0.3:
+            body["delivery"] = "direct"
         status, content = self.call_gateway(
             "start_playback",
             "POST",
@@ -874,10 +931,12 @@ class GatewayClient:
         )
         if status != 200:
             return None
+        path = urljoin(link["link_path"], content["url"])
         self.playbacks.append(
             {
                 "title": body["title"],
-                "path": urljoin(link["link_path"], content["url"]),
+                "path": path,
+                "segment_map": self.fetch_segment_map(path) if "delivery" in body else None,
                 "ids": {"stream_id": content["stream_id"], "playback": len(self.playbacks)},
             }
         )
@@ -938,7 +997,12 @@ class StreamModel:
         self.revocation_time, self.may_be_revoked, self.may_be_resumed = None, False, False
         self.playback, self.active_time, self.stop_time = event.get("playback"), None, None
         self.start_time = self.use_time = self.creation_time = event["start"]
+        self.earlier_units = []  # (time of replacement, a former value of `units`)
         self.resume_link_ids = set()  # The links that may have resumed the stream last.
+
+    def replace_units(self, units, end):
+        self.earlier_units.append((end, self.units))
+        self.units = units
 
 
 class Checker:
@@ -954,9 +1018,11 @@ class Checker:
     def select_events(self, *operations):
         return [event for event in self.history if event["operation"] in operations]
 
+    def select_rounds(self, start, end, margin_s=3):
+        return [event for event in self.rounds if event["start"] <= end and start <= event["end"] + margin_s]
+
     def list_faults(self, start, end, margin_s=3):
-        rounds = [event for event in self.rounds if event["start"] <= end and start <= event["end"] + margin_s]
-        return {fault for event in rounds for fault, _ in event["faults"]}
+        return {fault for event in self.select_rounds(start, end, margin_s) for fault, _ in event["faults"]}
 
     def check_condition(self, rule, condition, event, detail=""):
         self.counts[rule] += 1
@@ -1069,10 +1135,40 @@ class Checker:
         if not is_correct:
             stream.units.add(unit)
 
+    def check_stale_entries(self):
+        for event in self.history:
+            if not any(info.get("is_stale") for info in event.get("streams") or [event.get("stream", {})]):
+                continue
+            is_permitted = self.list_faults(event["start"], event["end"]) & GROUP_FAULTS or any(
+                fault in HEADEND_VIEW_FAULTS and name == event["server"]
+                for round_event in self.select_rounds(event["start"], event["end"])
+                for fault, name in round_event["faults"]
+            )
+            self.check_condition("POS-1 stale only without the group", is_permitted, event)
+
+    def check_stale_position(self, event, stream, info):
+        """A stale entry is the last copy before the faults. The copy after a stop is final, and so not stale."""
+        copy_time = event["start"]
+        for round_event in reversed(self.rounds):  # Each fault that may prevent copies adds to the age.
+            is_recent = round_event["start"] <= copy_time and copy_time - MAX_COPY_AGE_S <= round_event["end"]
+            if is_recent and any(
+                fault not in NODE_FAULTS and "gateway" not in fault for fault, _ in round_event["faults"]
+            ):
+                copy_time = round_event["start"]
+        recent_units = [units for end, units in stream.earlier_units if end >= copy_time - MAX_COPY_AGE_S]
+        expected = stream.units.union(stream.abandoned_units, *recent_units)
+        unit = math.floor(info["position_s"] / 2 + 0.02)
+        is_clamped = not stream.title.startswith("static") and 5 <= unit <= max(expected)
+        detail = f"{info['stream_id']} unit={unit} expected={expected}"
+        self.check_condition("POS-1 stale position is recent", {unit, unit + 1} & expected or is_clamped, event, detail)
+        if stream.stop_time is not None:
+            deadline = stream.stop_time + MAX_FINAL_COPY_DELAY_S
+            is_final = deadline < event["start"] and self.list_faults(stream.stop_time, deadline) <= set(NODE_FAULTS)
+            self.check_condition("POS-1 stopped stream is not stale", not is_final, event, info["stream_id"])
+
     def check_stream_info(self, event, stream, info):
         if info["is_stale"]:
-            has_faults = bool(self.list_faults(event["start"], event["end"]))
-            self.check_condition("POS-1 stale only during a fault", has_faults, event, info["stream_id"])
+            self.check_stale_position(event, stream, info)
         else:
             self.check_position("POS-1 " + event["operation"], event, stream, info["position_s"])
         if stream.revocation_time is not None:
@@ -1114,8 +1210,11 @@ class Checker:
             self.check_title_read(
                 "CAT-3 played version", event, event["title"], event["films"], event["admission_time"]
             )
-        stream.units = (
-            set(units) if has_outage else {units[-1], units[-1] + 1} if event["exit_status"] == 0 else {units[-1]}
+        for unit, unit_time in event["units"]:
+            stream.replace_units({unit}, unit_time)
+        stream.replace_units(
+            set(units) if has_outage else {units[-1], units[-1] + 1} if event["exit_status"] == 0 else {units[-1]},
+            event["end"],
         )
 
     def check_account(self, events):
@@ -1153,6 +1252,8 @@ class Checker:
                     playback_starts[event["playback"]] = {**event, "films": None}
             elif operation in ("report", "segment"):
                 self.check_playback_request(event, stream, playback_starts[event["playback"]])
+            elif operation == "unit":
+                self.check_unit(event, stream, playback_starts[event["playback"]])
             elif operation == "lookup" and stream:
                 self.check_condition("POS-1 stream exists", status != 404, event)
                 if status == 200:
@@ -1179,6 +1280,19 @@ class Checker:
                 stream.resume_link_ids |= {event["link_id"], None}
             stream.may_be_resumed, stream.stop_time = True, None
 
+    def check_segment_bytes(self, rule, event, start):
+        films = set(event["films"]) & (start["films"] or set(event["films"]))
+        self.check_condition(rule, films, event)
+        if not start["films"] and not start["resumed_id"]:
+            self.check_title_read("CAT-3 playback version", start, start["title"], event["films"])
+        start["films"] = films
+
+    def check_unit(self, event, stream, start):
+        if stream.revocation_time is not None:
+            self.check_condition("SEC-2 revoked playback gets no unit", event["node_status"] != 200, event)
+        if event["node_status"] == 200:
+            self.check_segment_bytes("BRIEF-2 unit bytes", event, start)
+
     def check_playback_request(self, event, stream, start):
         status, is_current = event["status"], event["playback"] == stream.playback
         if stream.revocation_time is not None and event["operation"] == "segment":
@@ -1203,17 +1317,13 @@ class Checker:
         if event["operation"] == "segment":
             stream.stop_time = None
             if status == 200:
-                films = set(event["films"]) & (start["films"] or set(event["films"]))
-                self.check_condition("BRIEF-2 segment bytes", films, event)
-                if not start["films"] and not start["resumed_id"]:
-                    self.check_title_read("CAT-3 playback version", start, start["title"], event["films"])
-                start["films"] = films
+                self.check_segment_bytes("BRIEF-2 segment bytes", event, start)
         elif is_current or status == 200:
             unit, is_stopped = event["position_s"] // 2, event["state"] == "stopped"
             # A report that follows the previous one by less than 4 s of media is not durable.
             is_durable = event["state"] in ("paused", "stopped") or not {unit, unit - 1} & stream.units
             is_durable |= stream.title == LONG_TITLE  # Its reports are 2 s apart.
-            stream.units = {unit} if status == 200 and is_durable else stream.units | {unit}
+            stream.replace_units({unit} if status == 200 and is_durable else stream.units | {unit}, event["end"])
             if status == 0:
                 stream.abandoned_units.add(unit)
             stream.active_time = event["start"] if status == 200 and not is_stopped else None
@@ -1246,6 +1356,7 @@ class Checker:
         self.check_titles()
         self.check_responses()
         self.check_limits()
+        self.check_stale_entries()
         events_by_account = collections.defaultdict(list)
         limit_checkers = collections.defaultdict(lambda: LimitChecker(self, set(NODE_FAULTS)))
         for event in self.history:
@@ -1304,6 +1415,14 @@ def check_mutations(path):
         "ADM-3 idempotency": ("admit_limited", lambda event: event.update(stream_id=event["start"])),
         "BRIEF-1 no stall": ("play", lambda event: event.update(stalls=[event["end"]])),
         "BRIEF-2 segment bytes": ("segment", lambda event: event.update(films=[])),
+        "BRIEF-2 unit bytes": ("unit", lambda event: event.update(films=[])),
+        "SEC-2 revoked playback gets no unit": ("unit", lambda event: event.update(node_status=200)),
+        "POS-1 stale only without the group": ("lookup", lambda event: event.get("stream", {}).update(is_stale=True)),
+        "POS-1 stopped stream is not stale": ("lookup", lambda event: event.get("stream", {}).update(is_stale=True)),
+        "POS-1 stale position is recent": (
+            "lookup",
+            lambda event: event.get("stream", {}).update(is_stale=True, position_s=0),
+        ),
         "SEC-2 revoked playback gets nothing": (
             "segment",
             lambda event: event.update(status=200, films=event.get("films", [0])),

@@ -223,6 +223,7 @@ class LimitChecker:
     def __init__(self, checker, node_faults):
         self.checker, self.node_faults = checker, node_faults
         self.starts = []  # From the earliest to the latest.
+        self.unused_starts = []  # The events of starts and resumes whose grants the client has discarded.
         self.ended_ids = set()  # A lookup has shown them stopped, and no resume has been sent since.
 
     def find_start(self, stream_id):
@@ -251,12 +252,17 @@ class LimitChecker:
     def check_positions(self, event):
         """Each title lists its latest viewer's stream, or that of a later start that may have been used."""
         listed_ids = {stream["title"]: stream["stream_id"] for stream in event["streams"]}
-        # Without its group, it is unknown whether a stream's latest grant was used.
         stale_titles = {stream["title"] for stream in event["streams"] if stream["is_stale"]}
-        for title in {start.title for start in self.starts if start.has_media} - stale_titles:
+        for title in {start.title for start in self.starts if start.has_media}:
             starts = [start for start in self.starts if start.title == title]
             last_index = max(index for index, start in enumerate(starts) if start.has_media)
             expected_ids = {start.stream_id for start in starts[last_index:]}
+            if title in stale_titles:  # Only its group knows whether a later grant was used.
+                expected_ids |= {
+                    unused["resumed_id"]
+                    for unused in self.unused_starts
+                    if unused["title"] == title and unused["start"] >= starts[last_index].time
+                }
             is_unknown = title in listed_ids and all(start.stream_id != listed_ids[title] for start in starts)
             self.checker.check_condition(
                 "API-4 positions list the latest viewer",
@@ -276,6 +282,8 @@ class LimitChecker:
         self.ended_ids.discard(event.get("resumed_id"))
         if operation in ("start", "play"):
             self.add_start(event)
+        elif operation == "unused_start":
+            self.unused_starts.append(event)
         elif operation in ("segment", "report"):
             start = self.find_start(event["stream_id"])
             self.check_is_not_revoked(event, start, status == 403)
