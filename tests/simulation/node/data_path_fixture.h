@@ -23,6 +23,7 @@ struct FakeMembership final : Membership {
   [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return own_slot; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return suspected_slots; }
+  [[nodiscard]] SlotMask GetConnectedSlots() const override { return 0xFE; }  // Slots 1 to 7.
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return TimePoint::min(); }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   [[nodiscard]] std::vector<std::string> ListFormerHolderAddresses() const override { return {}; }
