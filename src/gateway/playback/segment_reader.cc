@@ -130,7 +130,7 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
     read = PlanRead(media, plan, bits_per_second);
     const Task<> turn = AwaitTurn(scope, read, plan.is_video, bits_per_second);
     const Timeline& timeline = read.layout->manifest.timeline;
-    // With sanitizers, g++ 12 crashes on an assignment to the conditional expression itself.
+    // At -O1, g++ 12 crashes if a coroutine assigns to the conditional expression itself.
     std::optional<Cursor>& cursor = plan.is_video ? video_cursor_ : audio_cursor_;
     cursor = {timeline.GetStartTime(plan.first_unit), timeline.GetStartTime(read.end_unit)};
     // The segment that was fetched ahead in the previous rendition must not delay this one.
