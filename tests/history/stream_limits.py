@@ -1,4 +1,4 @@
-"""The client and the checks of history_recorder.py for accounts with max_streams whose requests are often aborted.
+"""The client and the checks of recorder.py for accounts with max_streams whose requests are often aborted.
 
 A *viewer* has received media. An aborted request to a head-end has no viewer, so it displaces none. An aborted start on
 a gateway may have been answered just before the abort, so it may displace an earlier viewer, but never a later one.
