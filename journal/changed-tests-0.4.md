@@ -91,3 +91,6 @@ It did not read `test_tracks.py`, the deleted `test_split_titles.py`, or the C++
 | Exports in `test_cli.py`, `test_replicas.py` and `test_kill_at_each_step` | Compare the media, or an earlier export, instead of the source's bytes | A title with tracks is remuxed. The interleaved cases still compare bytes |
 | `test_split_title_is_reunited` | The resumed playback must serve rendition 1, and only a new one must list both | Weaker on purpose: a stream keeps the renditions of its group |
 | `test_playback_keeps_renditions_during_move` | No longer waits for a single copy before each drain | Same assertions, but with a further copy a drain may move nothing |
+
+`test_repaired_title_plays_without_its_lost_dub` failed once on a copy that was tried 20 ms after the rebuild. It now rejects only attempts after the repair, which a loop would make
+twice a second. That change has had no second reader.

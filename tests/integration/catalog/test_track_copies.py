@@ -111,8 +111,9 @@ def test_repaired_title_plays_without_its_lost_dub(
     wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "damaged", "the rebuilds have ended", 60)
     cluster.run("ingest", film, "--title", "film", "--as-tracks")
     assert cluster.list_title_names("--damaged") == ["film"]
+    log_length = len(cluster.read_log("headend-0"))  # A copy may have been tried before the loss was reported.
     cluster.play("film", "--from", DURATION_S - 4).assert_ends_without_stall()
-    assert "cannot copy" not in cluster.read_log("headend-0")
+    assert "cannot copy" not in cluster.read_log("headend-0")[log_length:]
 
     cluster.run("tracks", "remove", "film", track_id)
     assert cluster.list_title_names("--damaged") == []
