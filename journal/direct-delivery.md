@@ -130,3 +130,16 @@ because admission already spaces the starts and a common skip keeps that spacing
 - TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
 - A node is silent while it loads a manifest or defers a request, where a subscription gets notices. A loader's silence timeout must allow for that.
 - One node has kept 30,000 connections in the simulator. The limit of 200,000 has not been run.
+
+## On an idle host
+
+| Commit | `direct_cpu_benchmark.json`, Gbit for each CPU-second | nginx, alternately |
+|---|---|---|
+| 90893ff6, interleaved titles | 1.98, 2.23, 2.73, with 280, 205 and 10 s of stolen CPU time | 3.80, 3.65, 3.67 |
+| f4df111a, tracks | 3.20, 3.26, 3.04 | 3.67, 3.79, 3.72 |
+
+I had blamed a busy host for nginx getting half of the probe's 7.9. That was wrong: it gets 3.7 on an idle one too. The scenario's shaped links and audio requests are the remaining suspects.
+
+`direct_capacity.json` at 98355c7f gave 0.420, 0.420 and 0.421, with about 4,190 of 7,000 viewers, no stall, starts of 0.18 s at p99, and 10 to 12 of 32 cores busy. So the 0.405 of the busy host was not
+due to its load either. The busiest link carried about 1,000 of 1,400 Mbit/s, and the mean 610. The storage overhead was 1.24 of the permitted 1.38, so mirror layers are missing. The runs did not
+print which resource refused the viewers; find that first.

@@ -58,3 +58,13 @@ had found a bug of the new gateway. One parsed outdated URIs. One waited for a r
 | `-O1` or `-g0` | 2 to 19%, and CI would not test the shipped code |
 | Lint and the sanitizer builds with `SCHED_IDLE` beside the cluster tests, which mostly wait (chosen) | See below |
 | One pytest run, with the tests of over a minute first (chosen) | The two runs each had a tail of over two minutes |
+
+Lint and the builds must also be niced, because nodes count other processes against their CPU capacity unless they are.
+
+| Run | Result |
+|---|---|
+| Every test at once, 34 at a time, at a load average of 190 | 10 min. Eight browser cases failed on frozen frames, late starts or a low rendition |
+| The loader's twelve fault cases apart, on an idle host | They pass in 84 s. The rest takes 9 min, with lint and three builds beside it, and three other browser cases fail |
+| All browser tests apart, twelve at a time (chosen) | That is the concurrency that they had before |
+
+The goal of 20 minutes from a cold start is not met.

@@ -109,7 +109,7 @@ class FaultInjector:
         assert resumed and int(resumed[0]["range"][len("bytes=") : -1]) > FAULT_OFFSET / 2, f"{fault} of unit {unit}"
 
 
-@pytest.mark.realtime
+@pytest.mark.long
 @pytest.mark.parametrize("delivery", ["direct", "gateway"])
 @pytest.mark.parametrize("rate_mbit", [20, 6])
 @pytest.mark.parametrize("library", LIBRARIES)

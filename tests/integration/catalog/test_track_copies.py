@@ -111,6 +111,7 @@ def test_repaired_title_plays_without_its_lost_dub(
     wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "damaged", "the rebuilds have ended", 60)
     cluster.run("ingest", film, "--title", "film", "--as-tracks")
     assert cluster.list_title_names("--damaged") == ["film"]
+    cluster.play("film", "--from", DURATION_S - 4).assert_ends_without_stall()
     log_length = len(cluster.read_log("headend-0"))  # A copy may have been tried before the loss was reported.
     cluster.play("film", "--from", DURATION_S - 4).assert_ends_without_stall()
     assert "cannot copy" not in cluster.read_log("headend-0")[log_length:]
