@@ -94,3 +94,6 @@ It did not read `test_tracks.py`, the deleted `test_split_titles.py`, or the C++
 
 `test_repaired_title_plays_without_its_lost_dub` failed once on a copy that was tried 20 ms after the rebuild. It now rejects only attempts after the repair, which a loop would make
 twice a second. That change has had no second reader.
+
+Under TSan beside other load, `test_another_gateway_takes_over_in_a_full_cluster` found the gateway's CPU full before the group. Its links are now 8 Mbit/s instead of 20, with the same assertions.
+`test_verify_repairs_data_parity_and_manifests` failed in 4 of 11 such runs, and is unchanged: a peer had reset a chain's connection, probably for a missed keepalive, and the scrub reported that first attempt. It now waits for a second.

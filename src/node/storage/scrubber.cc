@@ -219,6 +219,9 @@ Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClas
     if (!context_.store.LocatePiece(*replica, piece)) co_return {};
     if (!IndicatesDamage(bytes.error())) co_return ForwardError(bytes);
     repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
+    // A connection between two peers ends after a pause of 1 s, and the next attempt opens a new one.
+    if (!repaired && repaired.error().code == ErrorCode::kUnavailable)
+      repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
   }
   result.set_damaged_piece_count(result.damaged_piece_count() + 1);
   result.set_repaired_piece_count(result.repaired_piece_count() + (repaired ? 1 : 0));

@@ -54,7 +54,7 @@ def test_segment_can_be_fetched_again_at_once_and_later(cluster: LocalCluster, m
 
 @pytest.mark.sanitized
 def test_another_gateway_takes_over_in_a_full_cluster(start_cluster: StartCluster, make_film: MakeFilm) -> None:
-    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, gateways=2, link_mbit=20, with_tls=True)
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, gateways=2, link_mbit=8, with_tls=True)
     url = ingest_film(cluster, make_film(bitrate_mbit=2))
     assert url.startswith("https://")
     client = HlsClient(cluster, url)
