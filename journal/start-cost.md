@@ -32,8 +32,8 @@ does not show whose messages those are; counting the requests by method in `RpcS
 ### Why the announcements are still sent for each commit
 
 Any change of the messages shifts the simulator's random sequence, and with this one `PathPacingTest.RandomLossOnAShortPathCausesNoLimit` fails with 3 limited units instead of 0. That test passes by the choice of its seed: **19 of seeds 1 to 64 fail,
-both with and without the change,** with 1 to 5 units. The likely cause is that the simulator loses whole segments of up to 45 packets, so that two losses exceed `PathPacer`'s allowance of 20 kB. A bound on the mean of many seeds would
-be less strict than 0, so the simulator's losses or the pacer need a fix first.
+both with and without the change,** with 1 to 5 units. The simulator lost whole segments of up to 45 packets, so that two losses exceeded `PathPacer`'s allowance of 20 kB.
+It now loses single packets, as `loss_percent` says, and all 64 seeds pass. A real path that loses bursts of that size still looks like an overflow.
 
 The change also has a price. A revert of a volume goes unnoticed if its node ends within 0.5 s of the first commit after the snapshot; before, that was the time to send a message. Announcing the periodic commits only every few seconds
 would save more, but positions could then fall back that far without an error, so it was rejected.

@@ -34,7 +34,7 @@ struct SimulatedHost {
   double link_mbit = 1000;  // In each direction.
   QueueOptions queue;
   bool reports_local_drops = true;  // False as under fq_codel, whose drops look like losses on the path.
-  double loss_rate = 0;             // Of the segments from and to this host.
+  double loss_rate = 0;             // Of the packets from and to this host.
   SimulatedHost* router = nullptr;  // Packets for this host first cross its link, which other hosts may share.
   size_t max_unsent_length = size_t{128} << 10;
   size_t receive_window = size_t{512} << 10;

@@ -163,7 +163,9 @@ SimulatedSocket::Segment* SimulatedSocket::PrepareSegment() {
   if (is_waiting_for_window_) return nullptr;
   const SimulatedHost& router = peer_host_.router == nullptr ? peer_host_ : *peer_host_.router;
   const double mbit = std::min({host_.link_mbit, peer_host_.link_mbit, router.link_mbit});
-  const size_t max_length = std::min({static_cast<size_t>(mbit * 1e6 / 8 * ToSeconds(kSegmentTime)), kMaxSegmentLength,
+  // A segment is lost as a whole, and `loss_rate` applies to each packet independently.
+  const size_t max_segment_length = host_.loss_rate + peer_host_.loss_rate > 0 ? kMaxPacketPayload : kMaxSegmentLength;
+  const size_t max_length = std::min({static_cast<size_t>(mbit * 1e6 / 8 * ToSeconds(kSegmentTime)), max_segment_length,
                                       window_.GetLength() - flight_length_});
   size_t free_length =
       std::min(std::max<size_t>(max_length / kMaxPacketPayload, 1) * kMaxPacketPayload, GetReceiveWindow());
