@@ -31,6 +31,7 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "flash_crowd": (["count", "over_s"], ["title_rank"]),
     "reconnect": (["fraction"], []),
     "ingest": (["titles"], []),
+    "revoke": (["accounts", "over_s"], []),
 }
 MIN_POSITIVE = 1e-6
 MAX_RENDITION_COUNT, MAX_AUDIO_TRACK_COUNT = 16, 16
@@ -102,6 +103,8 @@ class Event:
     fraction: float = 0
     count: int = 0
     titles: int = 0
+    accounts: int = 0
+    over_s: float = 0
 
     def congests_shard(self, shard_index: int) -> bool:
         return shard_index % PATH_COUNT < round(self.fraction * PATH_COUNT)
@@ -292,7 +295,6 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
     action = Section(path, values, ["action"], values).get_choice("action", tuple(ACTION_KEYS), "")
     required, optional = ACTION_KEYS[action]
     section = Section(path, values, ["at_s", "action", *required], ["repeat", "every_s", *optional])
-    section.get_number("over_s")
     section.get_number("forward_s", MIN_POSITIVE)
     section.get_integer("title_rank", 1, title_count)
     event = Event(
@@ -308,6 +310,8 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
         fraction=section.get_number("fraction", 0, 1),
         count=section.get_integer("count"),
         titles=section.get_integer("titles"),
+        accounts=section.get_integer("accounts"),
+        over_s=section.get_number("over_s"),
     )
     repeat, every_s = section.get_integer("repeat", 1, 100_000, default=1), section.get_number("every_s", MIN_POSITIVE)
     if repeat > 1 and not every_s:

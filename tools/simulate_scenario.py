@@ -47,7 +47,11 @@ class NetworkConditions:
 
 def is_supported(event: Event) -> bool:
     has_supported_target = not event.target or (event.target.startswith("node:") and not event.target.endswith("*"))
-    return has_supported_target and event.action not in ("corrupt", "fail_files", "ingest") and event.disk != "stale"
+    return (
+        has_supported_target
+        and event.action not in ("corrupt", "fail_files", "ingest", "revoke")
+        and event.disk != "stale"
+    )
 
 
 def list_unsupported_features(scenario: Scenario) -> list[str]:

@@ -25,6 +25,9 @@ class Observations:
     unreadable_titles: int | None = None  # Unlike `lost_titles`, it includes the losses that faults excuse.
     wrong_read_backs: int = 0
     failed_ingests: int | None = None
+    saved_titles: int | None = None
+    acknowledged_revocations: int | None = None
+    lost_revocations: int | None = None
     # The sums of the link rates of the slot holders and of the gateways, if they differ from the scenario's.
     node_links_mbit: float | None = None
     gateway_links_mbit: float | None = None

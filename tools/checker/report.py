@@ -19,6 +19,7 @@ PROMISE_KEYS = (
     "wrong_units",
     "position_violations",
     "lost_titles",
+    "lost_revocations",
     "refused_admitted_viewers",
     "crashed_servers",
 )
@@ -120,7 +121,10 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "max_play_delay_s": tally.maximums.get("max_play_delay_s"),
         "max_unpause_wait_s": tally.maximums.get("max_unpause_wait_s", 0),
         "max_headend_wait_s": tally.maximums.get("max_headend_wait_s"),
+        "saved_titles": observations.saved_titles,
         "failed_ingests": observations.failed_ingests,
+        "acknowledged_revocations": observations.acknowledged_revocations,
+        "lost_revocations": observations.lost_revocations,
         "crashed_servers": len(observations.crashed_servers),
         **compute_growth(tally, observations, scenario.duration_s, cluster.group_size),
     }

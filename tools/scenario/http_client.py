@@ -22,7 +22,14 @@ class HttpClient:
 
     async def send_request(self, server: Server, path: str, body: Any = None, timeout_s: float = 2) -> str | None:
         """Sends a POST if there is a `body` and a GET otherwise. Returns None after any failure."""
-        return await asyncio.to_thread(self._send_blocking_request, server, path, body, timeout_s)
+        status, text = await self.call_server(server, "GET" if body is None else "POST", path, body, timeout_s)
+        return text if 0 < status < 300 else None
+
+    async def call_server(
+        self, server: Server, method: str, path: str, body: Any = None, timeout_s: float = 2
+    ) -> tuple[int, str]:
+        """Returns the status and the body of the response. The status is 0 if there was none."""
+        return await asyncio.to_thread(self._send_blocking_request, server, method, path, body, timeout_s)
 
     async def fetch_metrics(self, server: Server) -> dict[str, float]:
         text = await self.send_request(server, "/metrics") or ""
@@ -36,17 +43,16 @@ class HttpClient:
             return True
         return False
 
-    def _send_blocking_request(self, server: Server, path: str, body: Any, timeout_s: float) -> str | None:
+    def _send_blocking_request(
+        self, server: Server, method: str, path: str, body: Any, timeout_s: float
+    ) -> tuple[int, str]:
         connection = HTTPConnection(server.get_endpoint(HTTP_PORT), timeout=timeout_s)
         if self._tls_context:
             connection = HTTPSConnection(server.get_endpoint(HTTP_PORT), timeout=timeout_s, context=self._tls_context)
         try:
             with closing(connection):
-                if body is None:
-                    connection.request("GET", path, headers=self._headers)
-                else:
-                    connection.request("POST", path, json.dumps(body), self._headers)
+                connection.request(method, path, None if body is None else json.dumps(body), self._headers)
                 response = connection.getresponse()
-                return response.read().decode() if response.status < 300 else None
+                return response.status, response.read().decode()
         except (OSError, HTTPException):
-            return None
+            return 0, ""

@@ -50,7 +50,7 @@ class LoadProcess:
 
 
 class LoadTool:
-    """Shard `i` runs on viewer host `i` modulo their count. Titles are transferred from the first host."""
+    """Shard `i` runs on viewer host `i` modulo their count. Titles are transferred from the first local one."""
 
     def __init__(self, testbed: Testbed, client_flags: list[str]) -> None:
         scenario = testbed.scenario
@@ -76,7 +76,8 @@ class LoadTool:
             return []
         flags = [f"--threads={self._thread_count}", f"--titles-per-thread={self._titles_per_thread}"]
         flags += [*self._client_flags, "--titles", *map(str, titles)]
-        lines = await self._start_program(self._hosts[0], command, flags).wait_for_output(len(titles))
+        host = next(host for host in self._hosts if host.is_local)
+        lines = await self._start_program(host, command, flags).wait_for_output(len(titles))
         return [TransferOutcome(**json.loads(line)) for line in lines]
 
     async def upload_segments(self) -> None:

@@ -15,13 +15,19 @@ Figures = dict[str, float]
 
 @dataclass
 class LibraryRecord:
-    """The results of the runner that saves the titles and reads them back."""
+    """The results of a runner that saves titles and reads them back. Those of several runners add up."""
 
     byte_count: int = 0
+    saved_titles: int = 0
+    acknowledged_revocations: int = 0
+    lost_revocations: int = 0
     failed_ingests: int = 0
     wrong_read_backs: int = 0
     # For each saved title that did not read back, the groups that the catalog lists for it.
     unreadable_title_groups: list[list[int]] = field(default_factory=list)
+
+    def __add__(self, other: "LibraryRecord") -> "LibraryRecord":
+        return LibraryRecord(**{name: value + getattr(other, name) for name, value in vars(self).items()})
 
 
 @dataclass
@@ -85,7 +91,10 @@ def build_observations(
     excused_groups = ledger.list_groups_beyond_parity()
     return replace(
         observations,
+        saved_titles=library.saved_titles,
         failed_ingests=library.failed_ingests,
+        acknowledged_revocations=library.acknowledged_revocations,
+        lost_revocations=library.lost_revocations,
         wrong_read_backs=library.wrong_read_backs,
         unreadable_titles=len(library.unreadable_title_groups),
         lost_titles=sum(not groups or not excused_groups >= set(groups) for groups in library.unreadable_title_groups),

@@ -7,8 +7,8 @@ import time
 from tools.scenario.cluster import Cluster
 from tools.scenario.load_tool import LoadTool
 from tools.scenario.run_record import LibraryRecord
-from tools.scenario.testbed import print_progress
-from tools.scenario_file import Scenario, ScenarioError
+from tools.scenario.testbed import Testbed, print_progress
+from tools.scenario_file import ScenarioError
 
 # The time that restarted servers get before a title that does not read back counts as unreadable.
 RECOVERY_TIMEOUT_S = 30
@@ -16,16 +16,17 @@ MAX_CONCURRENT_PREPARATIONS = 16
 
 
 class ScenarioLibrary:
-    def __init__(self, scenario: Scenario, cluster: Cluster, load: LoadTool) -> None:
+    def __init__(self, testbed: Testbed, cluster: Cluster, load: LoadTool) -> None:
         self.record = LibraryRecord()
-        self._scenario = scenario
+        self._scenario = testbed.scenario
+        self._title_slice = testbed.title_slice
         self._cluster = cluster
         self._load = load
         self._next_title = 0
         self._saved_titles: list[int] = []
 
     async def ingest_initial_titles(self, total_count: int) -> None:
-        """Saves those of the first `total_count` titles that are not saved yet."""
+        """Saves this runner's part of those of the first `total_count` titles that are not saved yet."""
         if errors := await self._ingest_titles(total_count - self._next_title):
             raise ScenarioError(f"cannot ingest {len(errors)} titles of the library: {errors[0]}")
 
@@ -58,10 +59,11 @@ class ScenarioLibrary:
 
     async def _ingest_titles(self, count: int) -> list[str]:
         """Returns the errors."""
-        titles = range(self._next_title, self._next_title + count)
+        titles = range(self._next_title, self._next_title + count)[self._title_slice]
         self._next_title += count
         outcomes = await self._load.transfer_titles("ingest", titles)
         self._saved_titles += [outcome.title for outcome in outcomes if not outcome.error]
+        self.record.saved_titles = len(self._saved_titles)
         self.record.byte_count += sum(outcome.byte_count for outcome in outcomes)
         return [outcome.error for outcome in outcomes if outcome.error]
 

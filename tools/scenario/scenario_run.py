@@ -15,7 +15,8 @@ from tools.scenario.disk_faults import save_snapshot
 from tools.scenario.fault_injector import FaultInjector
 from tools.scenario.fault_ledger import FaultLedger
 from tools.scenario.load_tool import VIEWER_STARTUP_S, LoadTool
-from tools.scenario.processes import read_log_tail
+from tools.scenario.processes import read_log_tail, wait_until
+from tools.scenario.revocation_check import RevocationCheck
 from tools.scenario.run_record import ServerRecord, build_observations
 from tools.scenario.sampler import Sampler
 from tools.scenario.scenario_library import ScenarioLibrary
@@ -31,6 +32,7 @@ MIN_SCRAPE_BATCH_COUNT = 4
 RESOURCE_SAMPLE_INTERVAL_S = 60
 OUTAGE_POLL_INTERVAL_S = 0.1
 STARTUP_TIMEOUT_S = 180
+INGEST_TIMEOUT_S = 3600
 
 
 class ScenarioRun:
@@ -42,7 +44,8 @@ class ScenarioRun:
         self._record = ServerRecord()
         self._cluster = Cluster(testbed)
         self._load = LoadTool(testbed, self._cluster.client_flags)
-        self._library = ScenarioLibrary(scenario, self._cluster, self._load)
+        self._library = ScenarioLibrary(testbed, self._cluster, self._load)
+        self._revocations = RevocationCheck(self._cluster, self._library.record)
         self._ledger = FaultLedger(scenario.cluster)
         self._injector = FaultInjector(testbed, self._ledger.add_entry, self._get_time)
         self._cpu_limiter = CpuLimiter(self._cluster.node_control_group, self._record.samples)
@@ -60,8 +63,7 @@ class ScenarioRun:
         with time_phase("prepare viewers"):
             await self._load.prepare_viewers("play", *self._cluster.gateway_flags)
         await self._run_timeline(time.time() + VIEWER_STARTUP_S)
-        with time_phase("read-back"):
-            await self._library.read_back_titles()
+        await self._read_back()
         self._record_crashes()
         shape, uses_tls = self._scenario.cluster, self._testbed.options.uses_tls
         return build_observations(shape, uses_tls, self._ledger.entries, [self._record], self._library.record)
@@ -80,9 +82,27 @@ class ScenarioRun:
                 await self._library.ingest_initial_titles(self._scenario.title_count // 2)
                 await self._save_snapshots()
             await self._library.ingest_initial_titles(self._scenario.title_count)
+        if not self._testbed.is_coordinator:
+            return
+        if any(event.action == "revoke" for event in self._scenario.events):
+            await self._revocations.find_title()
         if self._scenario.prepared_viewer_count or self._scenario.replica_count > 1:
             with time_phase("prepare titles"):
+                await self._wait_for_titles(self._scenario.title_count)
                 await self._library.prepare_titles()
+
+    async def _wait_for_titles(self, title_count: int) -> None:
+        """Returns when the catalog has `title_count` titles, which other runners may still be saving."""
+
+        async def has_titles() -> bool:
+            return len(await asyncio.to_thread(self._cluster.list_title_names)) >= title_count
+
+        await wait_until(has_titles, f"{title_count} titles are saved", INGEST_TIMEOUT_S, interval_s=1)
+
+    async def _read_back(self) -> None:
+        with time_phase("read-back"):
+            await self._library.read_back_titles()
+            await self._revocations.check_revocations()
 
     async def _save_snapshots(self) -> None:
         for server in list_local(await self._cluster.list_possible_targets(self._stale_targets)):
@@ -134,8 +154,10 @@ class ScenarioRun:
             await self._load.congest_paths(event)
         elif event.action == "limit_cpu" and list_local(self._cluster.nodes):
             await self._cpu_limiter.apply_event(event)
-        elif event.action == "ingest" and self._testbed.is_coordinator:
+        elif event.action == "ingest":
             await self._library.ingest_further_titles(event.titles)
+        elif event.action == "revoke" and self._testbed.is_coordinator:
+            await self._revocations.revoke_accounts(event)
 
     def _record_status(self, request_time: float) -> None:
         holders = {slot: server.name for slot, server in self._cluster.holders.items()}

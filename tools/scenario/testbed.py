@@ -35,7 +35,8 @@ class Testbed:
     cores_by_role: dict[str, list[int]]  # Empty or missing for servers that have no cores of their own.
     shard_count: int
     viewer_host_count: int
-    is_coordinator: bool = True  # This runner forms the groups, saves the titles and reads them back.
+    is_coordinator: bool = True  # This runner forms the groups, prepares titles and revokes accounts.
+    title_slice: slice = field(default_factory=lambda: slice(None))  # Its part of the titles to save and read back.
     poll_interval_factor: float = 1  # Above 1 if many runners poll the head-ends.
     hosts: list[Host] = field(default_factory=list)
     servers: list[Server] = field(default_factory=list)

@@ -101,6 +101,7 @@ def test_each_machine_applies_its_share_of_the_timeline(operator: Operator) -> N
         {"at_s": 11, "action": "throttle", "target": "node:0.1", "for_s": 5, "link_mbit": 1},
         {"at_s": 16, "action": "restart", "target": "node:0.1", "disk": "stale"},
         {"at_s": 17, "action": "ingest", "titles": 1},
+        {"at_s": 1, "action": "revoke", "accounts": 3, "over_s": 1},
     ]
     operator.start_machines(events)
     operator.wait_for_machines()
@@ -108,6 +109,7 @@ def test_each_machine_applies_its_share_of_the_timeline(operator: Operator) -> N
     assert report["passed"], report["failures"]
     assert (report["missing_machines"], report["unreadable_titles"], report["tls"]) == ([], 0, True)
     assert report["viewers_mean"] > 20 and report["server_gbit_per_cpu_s"] > 0 and report["storage_overhead"] > 1
+    assert (report["saved_titles"], report["acknowledged_revocations"], report["lost_revocations"]) == (3, 3, 0)
     egress_mbit = operator.read_column("egress_mbit:node-1")
     assert max(egress_mbit[:3]) > 2 and max(egress_mbit[5:7]) == 0 and max(egress_mbit[13:15]) < 1.5
     assert not list((operator.directory / "data").iterdir())

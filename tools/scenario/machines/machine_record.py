@@ -32,7 +32,7 @@ class MachineRecord:
     join_s: float  # 0, or the time at which the runner was started again.
     timeline: list[Entry]  # Has the faults of all servers; those of other machines are assumed.
     servers: ServerRecord
-    library: LibraryRecord | None  # Only of a coordinator that has finished the read-back.
+    library: LibraryRecord | None  # Only of a machine with viewers that has finished its read-back.
 
 
 def save_record(record: MachineRecord, directory: Path) -> None:

@@ -18,7 +18,6 @@ from tools.scenario.configuration import RunOptions
 from tools.scenario.machines.assignment import Machine, assign_machines, count_shards
 from tools.scenario.machines.machine_network import MachineNetwork, configure_machine, find_own_machine
 from tools.scenario.machines.machine_record import RECORD_NAME, MachineRecord, RunParameters, save_record
-from tools.scenario.processes import wait_until
 from tools.scenario.run_record import LibraryRecord
 from tools.scenario.scenario_run import ScenarioRun
 from tools.scenario.server import kill_servers, list_local
@@ -28,7 +27,7 @@ from tools.scenario_file import ClusterShape, ScenarioError, parse_scenario
 
 # Machines other than the coordinator poll the head-ends less often once there are more than this many.
 MAX_FULL_RATE_POLLER_COUNT = 20
-SNAPSHOT_WAIT_S = 5  # The coordinator's pause halfway through the ingest, in which machines save their snapshots.
+SNAPSHOT_WAIT_S = 5  # The pause halfway through the ingest, in which the nodes' machines save their snapshots.
 READ_BACK_MARGIN_S = 1  # The read-back must end this long before the servers do.
 
 
@@ -48,7 +47,7 @@ class MachineRun(ScenarioRun):
         else:
             await self._prepare_part()
         await self._run_timeline(start_unix_s)
-        library = await self._read_back_library() if self._testbed.is_coordinator else None
+        library = await self._read_back_library() if self._machine.shard_indexes else None
         if self._machine.host.server_names:
             await asyncio.sleep(self._end_unix_s - time.time())
         self._record_crashes()
@@ -60,10 +59,9 @@ class MachineRun(ScenarioRun):
         timeout_s = self._parameters.start_unix_s - time.time()
         with time_phase("start"):
             await self._cluster.start_servers(timeout_s)
-        if self._testbed.is_coordinator:
+        if self._machine.shard_indexes:
             await self._save_library()
         elif list_local(await self._cluster.list_possible_targets(self._stale_targets)) and self._stale_targets:
-            await wait_until(self._has_half_of_library, "half of the library is saved", timeout_s, interval_s=1)
             await self._save_snapshots()
         await self._load.prepare_viewers("play", *self._cluster.gateway_flags)
         spare_s = self._parameters.start_unix_s - time.time()
@@ -82,17 +80,13 @@ class MachineRun(ScenarioRun):
             server.start_process()
         await self._cluster.refresh_status(self._cluster.headends)
 
-    async def _has_half_of_library(self) -> bool:
-        return len(await asyncio.to_thread(self._cluster.list_title_names)) >= self._scenario.title_count // 2
-
     async def _save_snapshots(self) -> None:
-        await (asyncio.sleep(SNAPSHOT_WAIT_S) if self._testbed.is_coordinator else super()._save_snapshots())
+        await self._wait_for_titles(self._scenario.title_count // 2)
+        await (asyncio.sleep(SNAPSHOT_WAIT_S) if self._machine.shard_indexes else super()._save_snapshots())
 
     async def _read_back_library(self) -> LibraryRecord | None:
-        with time_phase("read-back"), suppress(TimeoutError):
-            await asyncio.wait_for(
-                self._library.read_back_titles(), self._end_unix_s - READ_BACK_MARGIN_S - time.time()
-            )
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._read_back(), self._end_unix_s - READ_BACK_MARGIN_S - time.time())
             return self._library.record
         return None
 
@@ -148,6 +142,9 @@ def run_machine(parameters: RunParameters, options: RunOptions, output_directory
             path.mkdir(parents=True, exist_ok=True)
         directory.scenario.write_text(json.dumps(scenario.document))
         is_coordinator = machine == viewer_machines[0]
+        title_slice = slice(0)
+        if machine.shard_indexes:
+            title_slice = slice(viewer_machines.index(machine), None, len(viewer_machines))
         testbed = Testbed(
             scenario,
             options,
@@ -158,6 +155,7 @@ def run_machine(parameters: RunParameters, options: RunOptions, output_directory
             shard_count=count_shards(machines),
             viewer_host_count=len(viewer_machines),
             is_coordinator=is_coordinator,
+            title_slice=title_slice,
             poll_interval_factor=1 if is_coordinator else max(1, len(machines) / MAX_FULL_RATE_POLLER_COUNT),
         )
         try:

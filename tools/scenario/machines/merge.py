@@ -15,7 +15,7 @@ from tools.scenario.machines.assignment import Machine, assign_machines, count_s
 from tools.scenario.machines.declared_faults import DeclaredFault, load_declared_faults
 from tools.scenario.machines.machine_record import RECORD_NAME, MachineRecord, load_record
 from tools.scenario.processes import run_command
-from tools.scenario.run_record import build_observations
+from tools.scenario.run_record import LibraryRecord, build_observations
 from tools.scenario.testbed import save_report
 from tools.scenario.timeline import Entry, ServerEntry
 from tools.scenario_file import ScenarioError, parse_scenario
@@ -53,6 +53,12 @@ class MachineResults:
         """Returns the machines whose record is missing, or covers only the time after a restart."""
         return [machine for machine in self.machines if machine not in self.records or self.records[machine].join_s]
 
+    def combine_libraries(self) -> LibraryRecord | None:
+        """Returns None unless every machine with viewers has read its titles back."""
+        libraries = [record.library for record in self.records.values() if record.library]
+        is_complete = len(libraries) == sum(bool(machine.shard_indexes) for machine in self.machines)
+        return sum(libraries, LibraryRecord()) if is_complete else None
+
     def get_observer_record(self) -> MachineRecord:
         """Returns the coordinator's record, or else that of another machine with viewers."""
         for machine in self.machines:
@@ -84,7 +90,7 @@ def merge_observations(results: MachineResults, faults: list[DeclaredFault]) -> 
         results.parameters.uses_tls,
         merge_timelines(results, faults),
         [record.servers for record in results.records.values()],
-        results.get_observer_record().library,
+        results.combine_libraries(),
     )
     if results.list_interrupted_machines():  # Sums over all machines are unknown.
         observations = replace(observations, host_cpu_s=None, node_cpu_s=None, server_cpu_s=None)
@@ -105,8 +111,11 @@ def list_machine_failures(results: MachineResults, faults: list[DeclaredFault]) 
         for machine in results.list_interrupted_machines()
         if machine not in killed_machines
     )
-    if not results.get_observer_record().library:
-        failures.append("the read-back has no result: load-0 is missing, or --read-back-s was too short")
+    failures += (
+        f"the read-back of {machine} has no result, because --read-back-s was too short"
+        for machine, record in results.records.items()
+        if machine.shard_indexes and not record.library
+    )
     return failures
 
 
