@@ -16,3 +16,19 @@ The runner needed two changes. One machine saved and read back the whole library
 show a lost revocation, so there is an action `revoke`.
 
 `scenarios/faults/power_loss_during_ingest.json` is question 1 on one host, with SIGKILL. It passed: 288 titles and 498 revocations were acknowledged, and none was lost. 12 ingests gave up during the outage of 15 s.
+
+## Runs
+
+The machines are virtual, and their links are tunnels that use the guest's CPU, with an MTU of 60,000. Every connection has TLS. The reports are in [reports](reports).
+
+### 1. Power loss: passed
+
+Build `63f009d0`. All 15 server machines, of 2 cores each, lost power at 39 s, within 1.7 s of each other, which dropped their unsynced writes. They were started again 15 s later. Half of the 600 viewers lost their state meanwhile.
+
+| Acknowledged | Lost |
+|---|---|
+| 283 titles, of which 223 were saved while viewers played, at 6 a second through the loss. 17 more gave up | 0 |
+| 483 revocations, at 20 a second until the loss | 0 |
+| The positions of the viewers that resumed | 0 |
+
+440 viewers stalled in the outage. The last played again 5 s after the restart, and none got a wrong unit.

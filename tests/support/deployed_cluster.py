@@ -1,6 +1,6 @@
 """Starts a cluster as docs/deployment.md describes: three etcd members, TLS and an etcd password.
 
-The test must be `isolated`. Each server gets an address in 10.77.0.0/24 on the private loopback interface.
+The test must be `isolated`. Each server gets an address in 10.88.0.0/24 on the private loopback interface.
 """
 
 import http.client
@@ -16,7 +16,7 @@ from tests.support.isolation import require_private_namespaces
 from tests.support.polling import wait_until
 from tests.support.programs import PROGRAM_DIRECTORY, run_command
 
-SOURCE_ADDRESS = "10.77.0.250"  # Of all connections. etcd requires it in the certificates of its peers.
+SOURCE_ADDRESS = "10.88.0.250"  # Of all connections. etcd requires it in the certificates of its peers.
 ETCD_PORTS = {"headend-1": 2379, "headend-2": 2381, "headend-3": 2382}
 
 
@@ -29,7 +29,7 @@ class DeployedCluster:
         self.headends = [f"headend-{index + 1}" for index in range(headend_count)]
         self.nodes = [f"node-{index + 1}" for index in range(group_count * group_size + spare_count)]
         self.names = [*self.members, *self.headends, *self.nodes, "gateway-1"]
-        self.hosts = {name: f"10.77.0.{index + 1}" for index, name in enumerate(self.names)}
+        self.hosts = {name: f"10.88.0.{index + 1}" for index, name in enumerate(self.names)}
         self.password, self.processes = secrets.token_hex(32), {}
 
     def __enter__(self):
