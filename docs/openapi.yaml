@@ -247,6 +247,19 @@ paths:
                   description: >-
                     The viewer only stores a final position and closes the stream, so it needs no capacity, and
                     `max_streams` does not count it.
+                position_s:
+                  type: number
+                  description: >-
+                    The start of the unit that the viewer is playing. With it, a stream whose group is unavailable
+                    moves to another replica.
+                position_version:
+                  type: object
+                  description: Orders `position_s` among the viewer's reports. Without it, `position_s` is the latest.
+                  properties: {epoch: {type: integer}, generation: {type: integer}, sequence: {type: integer}}
+                has_no_reports:
+                  type: boolean
+                  default: false
+                  description: A gateway sends it in place of `position_s` for a player that reports no position.
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
