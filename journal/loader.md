@@ -29,6 +29,32 @@ A fixed hold-down has another flaw: a viewer meets one slot about every 16 s, so
 | Hold the element with `playbackRate = 0` until it has enough | The library would choose the second segment's rendition itself. But the first frame shows and then stands still, which is a freeze, and Shaka Player drives that property too |
 | Withhold the first segment, and prefetch the second (chosen) | The prefetch is wasted if the library then switches. It is skipped where the downlink is too slow for the rendition, which is when a switch is certain |
 
+### A fault while the first segment is withheld
+
+On 6 Mbit/s, a seek with a pause inside the second segment took 3.7 s, and once 4.65 s against the bound of 4.5 s. In that trace the first segment's holder was also silent for 0.75 s,
+as a node is toward a start while it is behind. The larger loss was the loader's: after the failover it still waited until the rest would survive another one.
+
+| Option | Result |
+|---|---|
+| Release at the failover, if the rest and 0.65 s fit (chosen) | The slack of 1.4 s is 0.75 s to detect and 0.65 s to reconstruct, so the margin equals that of a fault just after a release. Longest seek with hls.js, dash.js and Shaka Player: 3.66, 3.72 and 3.71 s before; 3.04, 3.10 and 3.09 s after (one run each, load average 40) |
+| Count every silence from its beginning | Not built. It gains 0.4 s more, but a node that only queues would use up the slack of a later fault |
+| Request the second segment before the first ends | Not built. It saves one round trip, and both transfers would measure half of the downlink |
+
+### A change of the audio track
+
+`test_plays_seeks_and_switches_audio_through_node_faults` stalled once beside a paused node. I had assumed that hls.js switches after its buffer. It requests the new track's segment at the playhead, and then
+removes the old track from 0.25 s ahead, so the next segment had between 0 and 2 s. The loader now withholds such a segment until the next is complete, while the old track plays.
+
+| Three tests at once on two cores | Runs with a stall | Least buffer, s |
+|---|---|---|
+| Before | 3 of 24 | 0 |
+| Withheld | 0 of 12 | 0.20: the time to append the prefetched segment |
+| And the page removes the old track from 1 s ahead | 0 of 12 | 0.82 |
+
+Keeping the whole old track is no option: hls.js would take it for the new one's, and the language would change back.
+
+### The libraries' estimates
+
 Withholding and prefetching would make one segment look slow and the next infinitely fast. So the loader measures each transfer itself, and the adapters report those times: hls.js through a start time that moves, the others through progress events.
 
 ## Gateways

@@ -19,6 +19,7 @@ class SegmentDownload {
   readonly result: Promise<ArrayBuffer>;
   progress: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
   onProgress: () => void = () => undefined;
+  onFailover: () => void = () => undefined;
   private fetchController = new AbortController();
 
   constructor(
@@ -43,10 +44,11 @@ class SegmentDownload {
       this.progress = progress;
       this.onProgress();
     };
+    const listeners = { onProgress, onFailover: () => this.onFailover() };
     for (;;) {
       const { signal } = (this.fetchController = new AbortController());
       try {
-        return await this.track.fetchSegment(this.segment, { deadlineMs: this.deadlineMs, signal, onProgress });
+        return await this.track.fetchSegment(this.segment, { deadlineMs: this.deadlineMs, signal, ...listeners });
       } catch (error) {
         if (!signal.aborted || this.controller.signal.aborted) throw error;
       }
@@ -138,7 +140,7 @@ export class FileLoader {
     this.downloads.add(download);
     const data = await download.awaitResult(signal).finally(() => this.downloads.delete(download));
     onProgress({ ...download.progress, totalBytes: data.byteLength });
-    if (urgency.leadMs === null && urgency.playableMs !== null) {
+    if (urgency.playableMs !== undefined) {
       const delayMs = track.earliestStartMs - performance.now();
       if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
       await this.withholdFirstSegment(download, urgency.playableMs, signal);
@@ -178,9 +180,11 @@ export class FileLoader {
       };
       const timer = setTimeout(release, MAX_WITHHOLDING_MS);
       signal.addEventListener("abort", abortPrefetch);
-      prefetch.onProgress = () => {
-        if (canSurviveFailover(predictMs(prefetch.progress.loadedBytes), playableMs)) release();
+      const releaseIfSafe = (isFailoverRunning: boolean): void => {
+        if (canSurviveFailover(predictMs(prefetch.progress.loadedBytes), playableMs, isFailoverRunning)) release();
       };
+      prefetch.onProgress = () => releaseIfSafe(false);
+      prefetch.onFailover = () => releaseIfSafe(true);
       prefetch.result.then(release, () => (abortPrefetch(), release()));
     });
   }

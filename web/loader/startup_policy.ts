@@ -1,5 +1,5 @@
 // When a segment is due, and when the first one of a start or seek may play. This module has no clock and no I/O.
-import { FAILOVER_SLACK_MS } from "./transfer_policy.js";
+import { FAILOVER_SLACK_MS, SILENCE_TIMEOUT_MS } from "./transfer_policy.js";
 
 export const MAX_WITHHOLDING_MS = 4000;
 /** The segments of video and audio begin within this time of each other. */
@@ -24,25 +24,36 @@ export interface Playhead {
   isWaiting: boolean;
 }
 
-/** `playableMs` is how long the first segment of a start or seek will play; null if it ends before the playhead. */
-export type Urgency = { leadMs: number } | { leadMs: null; playableMs: number | null };
+export interface Urgency {
+  /** Null for the first segment of a start or seek. */
+  leadMs: number | null;
+  /** If set, the segment is withheld until the next one would survive a failover within this time. */
+  playableMs?: number;
+}
 
 /** `previousEndSeconds` is the end of the last requested segment of the same kind, in any rendition. */
 export function decideUrgency(segment: TimeSpan, playhead: Playhead, previousEndSeconds: number | null): Urgency {
   const toMs = (seconds: number): number => (1000 * Math.max(0, seconds)) / (playhead.rate || 1);
   const leadSeconds = segment.startSeconds - playhead.seconds;
-  if (!playhead.isWaiting) return { leadMs: toMs(leadSeconds) };
+  if (!playhead.isWaiting) {
+    // When hls.js gets another audio track's segment at the playhead, it removes the old track's later segments.
+    const replacesBuffer = leadSeconds <= 0 && segment.endSeconds + ALIGNMENT_SECONDS < (previousEndSeconds ?? 0);
+    return replacesBuffer ? { leadMs: 0, playableMs: 0 } : { leadMs: toMs(leadSeconds) };
+  }
   const playableSeconds = segment.endSeconds - playhead.seconds;
   if (leadSeconds < ALIGNMENT_SECONDS && playableSeconds > -MAX_SEGMENT_SECONDS)
-    return { leadMs: null, playableMs: playableSeconds > 0 ? toMs(playableSeconds) : null };
+    return playableSeconds > 0 ? { leadMs: null, playableMs: toMs(playableSeconds) } : { leadMs: null };
   if (Math.abs(segment.startSeconds - (previousEndSeconds ?? Infinity)) < ALIGNMENT_SECONDS)
     return { leadMs: toMs(Math.min(leadSeconds, MIN_NODE_LEAD_SECONDS)) };
   return { leadMs: null, playableMs: toMs(segment.endSeconds - segment.startSeconds) };
 }
 
-/** Returns whether a segment that is due in `playableMs`, and needs `remainingMs` more, would survive a failover. */
-export function canSurviveFailover(remainingMs: number, playableMs: number): boolean {
-  return remainingMs + FAILOVER_SLACK_MS <= playableMs;
+/**
+ * Returns whether a segment that is due in `playableMs`, and needs `remainingMs` more, would survive a failover. One
+ * that is running has already detected its fault, so it needs no time for the silence timeout.
+ */
+export function canSurviveFailover(remainingMs: number, playableMs: number, isFailoverRunning = false): boolean {
+  return remainingMs + FAILOVER_SLACK_MS - (isFailoverRunning ? SILENCE_TIMEOUT_MS : 0) <= playableMs;
 }
 
 /**

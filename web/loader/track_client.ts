@@ -11,6 +11,7 @@ export interface SegmentRequest {
   deadlineMs: number | null;
   signal: AbortSignal;
   onProgress: (progress: Progress) => void;
+  onFailover: () => void;
 }
 
 /** Fetches the segments of one track: unit by unit from the nodes if its map lists them, and otherwise from gateways. */
@@ -39,7 +40,8 @@ export class TrackClient {
     return new TrackClient(gateways, health, directory, signal, await fetchMap(gateways, directory, signal));
   }
 
-  async fetchSegment(segment: Segment, { deadlineMs, signal, onProgress }: SegmentRequest): Promise<ArrayBuffer> {
+  async fetchSegment(segment: Segment, request: SegmentRequest): Promise<ArrayBuffer> {
+    const { deadlineMs, signal, onProgress, onFailover } = request;
     const chunks: Uint8Array[] = [];
     let total: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
     const addProgress = ({ loadedBytes, latencyMs, transferMs }: Progress): Progress => ({
@@ -57,6 +59,7 @@ export class TrackClient {
         isResumable: true,
         signal,
         onProgress: (progress) => onProgress(addProgress(progress)),
+        onFailover,
         ...(this.getNodes() && this.planNodeRequests(units[0], path, isStart ? null : (deadlineMs ?? 0))),
       });
       result.chunks.forEach((chunk) => chunks.push(chunk));

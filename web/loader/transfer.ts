@@ -32,6 +32,8 @@ export interface TransferRequest extends TransferGoal {
   handleResponse: (source: RequestSource, response: Response) => boolean;
   onSuspected: (source: RequestSource) => void;
   onProgress?: (progress: Progress) => void;
+  /** Called when another source is asked for the remainder of a response that has begun. */
+  onFailover?: () => void;
 }
 
 export interface TransferResult extends Progress {
@@ -109,6 +111,7 @@ class Transfer {
     this.runAttempt(attempt, controller.signal).catch((error: unknown) => {
       if (!controller.signal.aborted) this.recordFailure(attempt, "unreachable", error as Error);
     });
+    if (this.sender !== null) this.request.onFailover?.();
   }
 
   private recordFailure(attempt: RequestAttempt, failure: Failure, error: Error): void {

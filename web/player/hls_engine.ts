@@ -82,6 +82,8 @@ export const attachHls: Engine = (options) => {
     audioPreference: choices.audio === undefined ? undefined : { name: choices.audio },
     maxBufferLength: BUFFER_TARGET_SECONDS,
     maxMaxBufferLength: BUFFER_TARGET_SECONDS,
+    // After a change of the audio track, the next segment must be appended within this time; the default is 0.25 s.
+    nextAudioTrackBufferFlushForwardOffset: 1,
     backBufferLength: options.backBufferSeconds,
     timelineOffset: options.hiddenStartSeconds > 0 ? options.hiddenStartSeconds : undefined,
   });

@@ -13,7 +13,7 @@ class SegmentTransfer {
  public:
   SegmentTransfer(FetchContext context, TrackClient& track, const FileRequest& request)
       : target_(request.target),
-        transfer_(context, track.PlanTransfer(request),
+        transfer_(context, PlanTransfer(track, request),
                   {std::bind_front(&SegmentTransfer::AppendBytes, this), [this] { sink_.discard_bytes(); }},
                   [this, &track](const Result<DownloadSummary>& result) {
                     if (result) track.RecordCompletion(transfer_);
@@ -33,8 +33,18 @@ class SegmentTransfer {
 
   // Runs after each piece of the body and at the end. It must not destroy this object.
   std::function<void()> on_change;
+  // See TransferRequest::on_failover.
+  std::function<void()> on_failover;
 
  private:
+  TransferRequest PlanTransfer(TrackClient& track, const FileRequest& segment) {
+    TransferRequest request = track.PlanTransfer(segment);
+    request.on_failover = [this] {
+      if (on_failover) on_failover();
+    };
+    return request;
+  }
+
   void AppendBytes(ByteSpan bytes) {
     sink_.append_bytes(bytes);
     if (on_change) on_change();
@@ -73,7 +83,7 @@ class SegmentDownload final : public Download {
   void HandleTimer() {
     if (!second_ && NeedsWithholding()) return WithholdFirstSegment();
     if (second_ && second_->result().value_or(DownloadSummary())) {
-      second_->on_change = nullptr;
+      second_->on_change = second_->on_failover = nullptr;
       prefetch_ = std::move(second_);
     }
     std::exchange(done_, nullptr)(*first_->result());
@@ -86,9 +96,10 @@ class SegmentDownload final : public Download {
   }
 
   // A start or seek of this player is at the start of a unit.
-  [[nodiscard]] bool CanSecondSurviveFailover(uint64_t loaded_bytes) const {
+  [[nodiscard]] bool CanSecondSurviveFailover(uint64_t loaded_bytes, bool is_failover_running = false) const {
     const Duration latency = loaded_bytes == 0 ? first_->transfer().latency() : 0s;
-    return latency + PredictSecondTransfer(loaded_bytes) + kFailoverSlack <= kGeneratedUnitDuration;
+    const Duration slack = kFailoverSlack - (is_failover_running ? kSilenceTimeout : 0ms);
+    return latency + PredictSecondTransfer(loaded_bytes) + slack <= kGeneratedUnitDuration;
   }
 
   [[nodiscard]] bool NeedsWithholding() const {
@@ -104,6 +115,10 @@ class SegmentDownload final : public Download {
     second_ = std::make_unique<SegmentTransfer>(gateways_.context(), track_, second);
     second_->on_change = [this] {
       if (second_->result() || CanSecondSurviveFailover(second_->transfer().byte_count())) timer_->StartAt(loop_.Now());
+    };
+    second_->on_failover = [this] {
+      if (CanSecondSurviveFailover(second_->transfer().byte_count(), /*is_failover_running=*/true))
+        timer_->StartAt(loop_.Now());
     };
     timer_->StartAfter(kMaxWithholding);
   }

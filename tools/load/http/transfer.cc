@@ -48,6 +48,7 @@ void Transfer::StartAttempt() {
                           std::bind_front(&Transfer::HandleBody, this, attempt, loop_.Now()),
                           std::bind_front(&Transfer::HandleResponse, this, attempt, request.target));
   timer_->StartAt(policy_.GetNextAttemptTime());
+  if (sender_ && request_.on_failover) request_.on_failover();
 }
 
 void Transfer::HandleBody(const Attempt& attempt, TimePoint start_time, const HttpResponse& head, ByteSpan bytes) {

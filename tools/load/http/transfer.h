@@ -12,6 +12,8 @@ struct TransferRequest {
   // Sees the head of every response, and returns whether its error status ends the transfer.
   std::function<bool(const Source&, const HttpResponse&)> handle_response;
   std::function<void(const Source&)> on_suspected;
+  // Runs when another source is asked for the remainder of a response that has begun. It must not destroy the transfer.
+  std::function<void()> on_failover;
   bool is_resumable = false;
   uint32_t max_attempt_count = UINT32_MAX;
   UnitIndex unit = 0;  // For the history.

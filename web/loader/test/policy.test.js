@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { NodeHealth } from "../dist/node_health.js";
 import { findSegment, listNodeChoices } from "../dist/segment_map.js";
-import { decideUrgency } from "../dist/startup_policy.js";
+import { canSurviveFailover, decideUrgency } from "../dist/startup_policy.js";
 import { TransferPolicy } from "../dist/transfer_policy.js";
 
 const HOLDER = { server: "holder", role: "holder" };
@@ -160,8 +160,22 @@ test("only the first segment of a start or seek has no deadline, also before the
   assert.deepEqual(decide(96, false, 100, 2), { leadMs: 2000 });
   assert.deepEqual(decide(100, false, 100), { leadMs: 0 });
   assert.deepEqual(decide(101.5, true, 100), { leadMs: null, playableMs: 500 });
-  assert.deepEqual(decide(103, true), { leadMs: null, playableMs: null });
+  assert.deepEqual(decide(103, true), { leadMs: null });
   assert.deepEqual(decide(98, true, 100), { leadMs: 2000 });
   assert.deepEqual(decide(0, true), { leadMs: null, playableMs: 2000 });
   assert.deepEqual(decide(0, true, 100), { leadMs: 3000 });
+});
+
+test("a segment that replaces the buffer at the playhead is withheld until the next one is complete", () => {
+  const decide = (seconds, previousEndSeconds) =>
+    decideUrgency({ startSeconds: 100, endSeconds: 102 }, { seconds, rate: 1, isWaiting: false }, previousEndSeconds);
+  assert.deepEqual(decide(101.5, 106), { leadMs: 0, playableMs: 0 });
+  assert.deepEqual(decide(98, 106), { leadMs: 2000 });
+  // A late segment that the library requests again in a lower rendition.
+  assert.deepEqual(decide(100, 102), { leadMs: 0 });
+});
+
+test("a running failover needs no time to detect its fault", () => {
+  assert.ok(canSurviveFailover(500, 1900) && !canSurviveFailover(501, 1900));
+  assert.ok(canSurviveFailover(1250, 1900, true) && !canSurviveFailover(1251, 1900, true));
 });
