@@ -69,12 +69,6 @@ Result<> UnitExchange::Authorize() {
   }
   if (auto selected = SelectReplica(); !selected) return selected;
   if (auto checked = CheckAccess(); !checked) return checked;
-  // A gateway has a lease from a read quorum, but a player's request for media is checked only here.
-  if (peer_.requester == Requester::kPlayer && !is_head_request_ && context_.positions.MayHaveMissedFences()) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "this node is catching up or hears too few nodes of group {}, so it may have missed a revocation",
-                     ticket_.group());
-  }
 
   // All tickets of a stream may be valid at once, so they share one budget, under an epoch that no ticket has.
   const TimePoint now = urgency_.arrival_time;
@@ -122,7 +116,11 @@ Result<> UnitExchange::CheckAccess() const {
   const Membership& membership = context_.membership;
   if (!own_slot_ || membership.GetSlot() != own_slot_ || membership.GetGroupConfig().group() != ticket_.group())
     return MakeError(ErrorCode::kUnavailable, "this node holds no slot of group {}", ticket_.group());
-  return context_.positions.CheckUnitFence(ticket_);
+  if (auto checked = context_.positions.CheckUnitFence(ticket_); !checked) return checked;
+  if (peer_.requester != Requester::kPlayer) return {};  // A gateway has its own lease from a read quorum.
+  if (context_.positions.HasRestoredLog())
+    return MakeError(ErrorCode::kUnavailable, "this node was restored from a backup, and is catching up");
+  return context_.positions.CheckLease();
 }
 
 void UnitExchange::LoadReplica() {

@@ -25,13 +25,15 @@ Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, proto
 }  // namespace
 
 PositionReplica::PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
-                                 Callback<StreamId> on_written)
+                                 Callback<StreamId> on_written, Callback<> on_rescan)
     : context_(context),
       membership_(membership),
       on_written_(std::move(on_written)),
       store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
       claims_(context.runtime.loop, membership, stamp, store_.log()),
       hints_(context, membership, claims_, store_, [this] { HandleCatchUpProgress(); }),
+      leases_(
+          context, membership, store_, [this](StreamId id) { on_written_(id); }, std::move(on_rescan)),
       mark_timer_(context.runtime.loop.CreateTimer([this] { AdvanceCatchUpMark(); })) {}
 
 void PositionReplica::Open(Completion<> done) {
@@ -46,6 +48,7 @@ void PositionReplica::Open(Completion<> done) {
 }
 
 void PositionReplica::AddMethods() {
+  leases_.AddMethods();
   RpcServer& server = context_.rpc_server;
   server.AddMethod<proto::WriteStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleWrite, this));
   server.AddMethod<proto::ReadStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleRead, this));
@@ -71,15 +74,17 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
     on_written_(GetStreamId(record));
   }
   if (!request.needs_sync()) return responder.Reply(proto::Empty());
-  // The sync and the recall run concurrently, and the later one answers.
-  const bool needs_recall = recall_leases_ && !revoked_ids.empty();
-  const auto finish_step = [responder, step_count = std::make_shared<int>(needs_recall ? 2 : 1)] {
+  // The sync and the recalls of the peers' and the gateways' leases run concurrently, and the last one answers.
+  const auto step_count = std::make_shared<int>(revoked_ids.empty() ? 1 : 3);
+  const auto finish_step = [responder, step_count] {
     if (--*step_count == 0) responder.Reply(proto::Empty());
   };
   hints_.SyncRecords([responder, finish_step](const Result<>& synced) {
     synced ? finish_step() : responder.Fail(ForwardError(synced));
   });
-  if (needs_recall) recall_leases_(std::move(revoked_ids), finish_step);
+  if (revoked_ids.empty()) return;
+  leases_.AnnounceRevocations(revoked_ids, finish_step);
+  recall_leases_ ? recall_leases_(std::move(revoked_ids), finish_step) : finish_step();
 }
 
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
@@ -201,6 +206,7 @@ void PositionReplica::StartCatchUp() {
   store_.log().SetVersionObserver(nullptr);
   confirmed_ids_.clear();
   hints_.Restart();
+  leases_.Restart();
   if (!assignment_) return;
   // A write that this node has lost is on at least GetMarkerWriteQuorum() - 1 peers, which any GetReadQuorum() peers
   // intersect.
@@ -281,19 +287,14 @@ void PositionReplica::HandleCatchUpProgress() {
     // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.
     SetCatchUpMark(WallTime());
   }
+  if (HasCopiedRecords() && catch_up_->CountCopiedSources() + 1 >= QuorumPolicy(scheme).GetReadQuorum())
+    leases_.Activate();
 }
 
 bool PositionReplica::HasCopiedRecords() const {
   const proto::CatchUpMark& mark = store_.log().catch_up_mark();
   return assignment_ && mark.group_id() == assignment_->first &&
          (!mark.has_slot() || mark.slot() == membership_.GetSlot());
-}
-
-bool PositionReplica::MayHaveMissedFences() const {
-  if (!HasCopiedRecords() || HasRestoredLog()) return true;
-  const QuorumPolicy quorums(GetErasureScheme(membership_.GetGroupConfig()));
-  return catch_up_->CountCopiedSources() + 1 < quorums.GetReadQuorum() ||
-         !quorums.IsReadQuorum(membership_.GetConnectedSlots() | GetSlotBit(*membership_.GetSlot()));
 }
 
 bool PositionReplica::CanAnswerReads() const {

@@ -6,7 +6,7 @@
 #include "node/membership/membership.h"
 #include "node/positions/hint_client.h"
 #include "node/positions/log_witness.h"
-#include "node/positions/position_importer.h"
+#include "node/positions/peer_leases.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/stream_operation.pb.h"
 
@@ -28,10 +28,11 @@ class PositionReplica {
  public:
   using LeaseRecall = std::function<void(std::vector<StreamId>, Callback<>)>;
 
-  // `on_written` runs for each record that the group's owner has written.
+  // `on_written` runs for each record that the group's owner has written, or a peer's revocation has changed. For
+  // `on_rescan`, see PeerLeases.
   // `stamp` is the node's catalog stamp, and must outlive this object.
   PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
-                  Callback<StreamId> on_written);
+                  Callback<StreamId> on_written, Callback<> on_rescan);
 
   // Call once, before any other method.
   void Open(Completion<> done);
@@ -47,7 +48,7 @@ class PositionReplica {
   [[nodiscard]] bool HasCopiedRecords() const;
   [[nodiscard]] bool HasRestoredLog() const { return store_.log().catch_up_mark().is_restored(); }
   // See PositionService.
-  [[nodiscard]] bool MayHaveMissedFences() const;
+  [[nodiscard]] TimePoint GetLeaseEndTime() const { return leases_.GetEndTime(); }
 
   // Declares the record of `id` current, because its viewer has just reported its position.
   void ConfirmRecord(StreamId id) {
@@ -91,6 +92,7 @@ class PositionReplica {
   ClaimAcceptor claims_;
   HintClient hints_;
   LogWitness witness_{context_, membership_, store_.log()};
+  PeerLeases leases_;
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;

@@ -73,7 +73,8 @@ class PositionServiceImpl final : public PositionService {
                       Completion<> on_opened)
       : loop_(context.runtime.loop),
         membership_(membership),
-        replica_(context, membership, stamp, [this](StreamId id) { EvictFencedViewers(id); }),
+        replica_(
+            context, membership, stamp, [this](StreamId id) { EvictFencedViewers(id); }, [this] { EvictAllViewers(); }),
         log_(replica_.store().log()) {
     context.rpc_server.AddMethod<proto::PollViewers>(Role::kServer,
                                                      std::bind_front(&PositionServiceImpl::HandlePoll, this));
@@ -82,7 +83,14 @@ class PositionServiceImpl final : public PositionService {
 
   [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
   [[nodiscard]] bool HasRestoredLog() const override { return replica_.HasRestoredLog(); }
-  [[nodiscard]] bool MayHaveMissedFences() const override { return replica_.MayHaveMissedFences(); }
+  [[nodiscard]] TimePoint GetLeaseEndTime() const override { return replica_.GetLeaseEndTime(); }
+  [[nodiscard]] Result<> CheckLease() const override {
+    if (loop_.Now() < GetLeaseEndTime()) return {};
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "this node is catching up or reaches too few nodes of group {}, so it may have missed a revocation",
+        membership_.GetGroupConfig().group());
+  }
 
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
     const PositionLog::EntryHandle entry = log_.FindEntry(StreamId{ticket.stream_id()});
@@ -300,6 +308,13 @@ class PositionServiceImpl final : public PositionService {
       const Result<> checked = CheckTicketEpoch(entry->record, epoch);
       if (!checked) loop_.Post(lifetime_.Bind([this, id, epoch, checked] { evict_(id, epoch, checked.error()); }));
     }
+  }
+
+  // Each viewer's fence is checked when it attaches again.
+  void EvictAllViewers() {
+    const Error error{ErrorCode::kUnavailable, "this node was cut off from its group, and is catching up"};
+    for (const auto& [id, attachment_id] : ids_by_stream_)
+      loop_.Post(lifetime_.Bind([this, id, error] { evict_(id, UINT64_MAX, error); }));
   }
 
   void RecordClose(const Attachment& attachment) {

@@ -55,8 +55,11 @@ class PositionService {
   [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
   // True from the detection of a restore from a backup until the node has caught up with its group.
   [[nodiscard]] virtual bool HasRestoredLog() const = 0;
-  // True until the node has copied the records of a read quorum since its start, and while it hears no read quorum.
-  [[nodiscard]] virtual bool MayHaveMissedFences() const = 0;
+  // From this time on, the node may lack an acknowledged revocation, and must send no media to viewers. It normally
+  // advances twice a second; see PeerLeases.
+  [[nodiscard]] virtual TimePoint GetLeaseEndTime() const = 0;
+  // Fails with kUnavailable once that time has come.
+  [[nodiscard]] virtual Result<> CheckLease() const = 0;
 
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
   // revoked or resumed by another viewer, which is final, and with kStaleTicket if its reservation has ended,
@@ -98,7 +101,7 @@ class PositionService {
   // `observer` may be null.
   virtual void SetFenceObserver(FenceObserver* observer) = 0;
   // `handler(stream, resume_epoch, error)` must disconnect the stream's viewers with that epoch or a lower one. The
-  // error codes are those of AttachViewer. It never runs inside a call to this class.
+  // error codes are those of AttachViewer, and kUnavailable. It never runs inside a call to this class.
   virtual void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) = 0;
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 // Bounds what a viewer that does not confirm can make a node hold.
 constexpr size_t kMaxDeliveryCount = 256;
+constexpr Duration kLeaseCheckInterval = 100ms;
 
 }  // namespace
 
@@ -68,6 +69,11 @@ bool StreamPusher::IsDeferred() const {
 
 void StreamPusher::UpdateDeliveries() {
   const TimePoint now = loop_.Now();
+  const TimePoint lease_end_time = stream_.context.positions.GetLeaseEndTime();
+  if (now >= lease_end_time) {
+    for (auto& [unit, delivery] : deliveries_) delivery.Stop();
+    return timer_.StartAt(now + kLeaseCheckInterval);
+  }
   auto unfinished_count =
       std::ranges::count_if(deliveries_, [](const auto& entry) { return !entry.second.is_finished(); });
   TimePoint update_time = TimePoint::max();
@@ -92,6 +98,7 @@ void StreamPusher::UpdateDeliveries() {
                         ? Priority{WorkClass::kExcess, now, push->priority.admission_time}
                         : push->priority,
                     fits_buffer ? SIZE_MAX : push->early_length);
+    update_time = std::min(update_time, lease_end_time);
     if (!fits_buffer) update_time = std::min(update_time, push->fit_time);
     if (!delivery.is_reserved()) update_time = std::min(update_time, now + kExcessCheckInterval);
   }

@@ -127,6 +127,8 @@ void Subscription::LoadAudio(Result<ReplicaHandle> replica, SlotIndex own_slot) 
         ticket_, lifetime_.Bind([this, own_slot, replica, audio = std::move(audio)](const Result<>& checked) {
           is_loading_ = false;
           if (!checked) return HandleActivationError(checked.error());
+          if (const Result<> leased = context_.positions.CheckLease(); !leased)
+            return HandleActivationError(leased.error());
           if (!replica || !audio) return HandleActivationError((replica ? audio : replica).error());
           Activate(*replica, *audio, own_slot);
         }));

@@ -41,6 +41,8 @@ class UnitDelivery {
   // the stream's reservation. While the flow is stalled, it holds no data. The unit's first `released_length` bytes
   // may be sent.
   void Update(Priority priority, size_t released_length);
+  // Sends nothing and holds no data until the next Update.
+  void Stop();
 
   [[nodiscard]] bool is_reserved() const { return is_reserved_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -72,7 +74,6 @@ class UnitDelivery {
   [[nodiscard]] Priority GetChainPriority() const;
   void SetPriority(const Priority& priority);
   void Start();
-  void Stop();
   void HandleFetch(size_t index, const Result<>& result);
   void StartTransfer();
   void QueueReleasedBytes();

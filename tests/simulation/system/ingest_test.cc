@@ -97,6 +97,7 @@ TEST_P(OtherContentTest, FailsVerification) {
 
 TEST(IngestTest, AFullDiskFailsTheIngestAndLeavesNoFiles) {
   IngestRun run;
+  run.title.units.front().data = Buffer::AllocateZeroed(8192);  // A random title may fit into the free space.
   for (SimulatedServer* node : run.cluster.ListServers("node")) {
     SimulatedFileSystem& file_system = node->host().file_system;
     file_system.SetCapacity(file_system.GetSpace().total_bytes - file_system.GetSpace().free_bytes + 4096);

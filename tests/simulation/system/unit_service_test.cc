@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
 #include <list>
+#include <ranges>
 
 #include "auth/credentials.h"
 #include "client/api/stream_api.h"
@@ -187,12 +187,42 @@ TEST_F(UnitServiceTest, APartitionedNodeServesNoStreamThatMayBeRevoked) {
   EXPECT_EQ(FetchStatus(other_grant, 0), 200);
 }
 
-TEST_F(UnitServiceTest, ExpectedFailureARevocationHoldsAtANodeThatHasJustBeenPartitioned) {
+TEST_F(UnitServiceTest, ARevocationHoldsAtANodeThatHasJustBeenPartitioned) {
   const StreamGrant grant = AdmitStream();
   PartitionFromServers(GetHolder(grant, 0));
   ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
-  const unsigned status = FetchStatus(grant, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, 200), "status");
+  EXPECT_EQ(FetchStatus(grant, 0), 503);
+  const HttpRequest request{.method = "HEAD", .target = fmt::format("/units/{}/0/0", grant.ticket)};
+  const auto response =
+      world_.Await<HttpResponse>([&](auto done) { http_->Send(GetAddress(GetHolder(grant, 0)), request, 1min, done); });
+  EXPECT_EQ(response.value().status, 503);
+}
+
+// The longer partition outlasts the peers' lists of revocations.
+TEST_F(UnitServiceTest, ARevocationHoldsAtANodeThatHasJustRejoined) {
+  for (const Duration partition_duration : {Duration(10s), Duration(5min)}) {
+    const StreamGrant grant = AdmitStream();
+    Callback<> end_partition = PartitionFromServers(GetHolder(grant, 0));
+    world_.RunFor(3s);
+    ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+    world_.RunFor(partition_duration);
+    end_partition();
+    unsigned status = 503;
+    for (const TimePoint deadline = world_.Now() + 20s; status == 503 && world_.Now() < deadline;)
+      status = FetchStatus(grant, 0);
+    EXPECT_EQ(status, 403) << ToSeconds(partition_duration);
+    world_.RunFor(10s);
+    EXPECT_EQ(FetchStatus(AdmitStream(), 0), 200);
+  }
+}
+
+TEST_F(UnitServiceTest, ARevocationReachesANodeThatOnlyItsPeersReach) {
+  const StreamGrant grant = AdmitStream();
+  PartitionHost(GetNode(GetHolder(grant, 0)).host(), ListHosts(world_, "headend"), Direction::kBoth);
+  const TimePoint start_time = world_.Now();
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+  EXPECT_LT(world_.Now() - start_time, 500ms);
+  EXPECT_EQ(FetchStatus(grant, 0), 403);
 }
 
 TEST_F(UnitServiceTest, ARestartedNodeServesNoStreamBeforeItHasCaughtUp) {
@@ -408,15 +438,21 @@ TEST_F(UnitServiceTest, KeepsTwoConnectionsFromEachViewerOfAFullGroup) {
   const StreamGrant grant = AdmitStream();
   const std::string address = GetAddress(GetHolder(grant, 0));
   proto::Ticket ticket = *ReadUnverifiedTicket(grant.ticket);
-  for (size_t index = 0; index < kConnectionCount; ++index)
-    connections_.push_back(process_.runtime().transport.Connect(address));
-  world_.RunFor(100ms);
-  for (size_t index = 0; const auto& connection : connections_) {
-    ticket.set_stream_id(1 + (index++ / 2));
-    const std::string request = fmt::format("HEAD /units/{}/0/0 HTTP/1.1\r\n\r\n", SignTicket(cluster_.keys(), ticket));
-    ASSERT_EQ(connection->Write(std::array{AsBytes(request)}), request.size());
+  // The batches fit the node's link. A flood would cut it off from its peers, without whose leases it serves nothing.
+  constexpr size_t kBatchSize = 100;
+  while (connections_.size() < kConnectionCount) {
+    for (size_t index = 0; index < kBatchSize; ++index)
+      connections_.push_back(process_.runtime().transport.Connect(address));
+    world_.RunFor(100ms);
+    size_t index = connections_.size();
+    for (const auto& connection : connections_ | std::views::reverse | std::views::take(kBatchSize)) {
+      ticket.set_stream_id(1 + (--index / 2));
+      const std::string request =
+          fmt::format("HEAD /units/{}/0/0 HTTP/1.1\r\n\r\n", SignTicket(cluster_.keys(), ticket));
+      ASSERT_EQ(connection->Write(std::array{AsBytes(request)}), request.size());
+    }
   }
-  world_.RunFor(40s);
+  world_.RunFor(10s);
   std::array<uint8_t, 1000> response{};
   for (const auto& connection : connections_) {
     ASSERT_GT(connection->Read(std::array{MutableByteSpan(response)}).value_or(0), 0);

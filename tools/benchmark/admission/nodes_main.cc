@@ -36,8 +36,9 @@ class StandInNode {
         [](const Error& error) { throw std::runtime_error(error.message); },
         [this](auto membership) {
           membership_ = GetValueOrThrow(std::move(membership));
-          replica_.emplace(context_, *membership_, proto::CatalogStamp::default_instance(),
-                           [this](StreamId id) { stream_ids_.insert(std::to_underlying(id)); });
+          replica_.emplace(
+              context_, *membership_, proto::CatalogStamp::default_instance(),
+              [this](StreamId id) { stream_ids_.insert(std::to_underlying(id)); }, [] {});
           replica_->Open([this](const Result<>& opened) {
             GetValueOrThrow(opened);
             StartServing();
