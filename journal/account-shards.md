@@ -96,7 +96,7 @@ registration, the list and its revocations. At the CPU times above, 5,000 a seco
 | Seed 702, four groups of four, 300 s | 28 of 284,565. 21 were entries with `is_stale`, which the checker did not know yet. In 7, a gateway had acknowledged a playing report with the ticket of a stop, so the stream stayed stopped |
 | Seed 702 again, after a change of the gateway for that | 2 remained: the gateway [did not wait for the grant](gateway-cache.md#leases). The checks of titles' bytes failed throughout, because they expected the source's bytes of a title with tracks |
 | Seed 702 with both repaired, and with rules for stale entries | No violation in 275,135 checks |
-| Seed 711, three groups of four | 1 of 251,188: a segment request that was aborted at one gateway, just before a stop at the other, restarted the stream. Probably its connection [still looked open](bugs/streams-abandoned-requests.md) |
+| Seed 711, three groups of four | 1 of 251,188: a segment request that was aborted at one gateway, just before a stop at the other, restarted the stream. [Three such races](bugs/gateway-segment-request-undoes-stop.md) are fixed |
 | Seed 712, four groups of four, twice | 1 of 272,647: a node served a revoked stream's unit just after a power loss. With the nodes' check for missed fences, 2 of 273,108: the same while a node was isolated |
 | Seed 713, three groups of four | No violation in 259,397 checks |
 

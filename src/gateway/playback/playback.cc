@@ -93,6 +93,8 @@ Task<PlaybackMedia*> Playback::AcquireMedia(RequestScope scope, decltype(&Stream
   while (true) {
     const Result<> acquired = co_await (access_.*acquire)(scope, need);
     if (!acquired) co_return ForwardError(acquired);
+    // The stream was active after the download was requested, so a stop during the load of the media is the later one.
+    if (need.restart == kWithRetry) need.restart = kNever;
     const Task<MediaHandle> load = access_.LoadMedia(scope);
     const bool has_waited = !load.IsDone();
     const Result<MediaHandle> media = co_await load;

@@ -135,7 +135,10 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
     // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
     const bool needs_headend = !lease_ || lease_->refusal() || is_for_stop_only() || awaits_grant() ||
                                loop.Now() >= start_time + kLeaseTimeout;
-    if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) renewal = StartRenewal(need);
+    if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) {
+      renewal = StartRenewal(need);
+      renewal->abort_flags.push_back(scope.is_aborted);
+    }
     has_requested_restart |= renewal && renewal->need.restart != Restart::kNever;
     const Result<> woken = co_await waiter_.Wait(scope, cause.message);
     if (!woken && cause.code == ErrorCode::kResourceExhausted) co_return std::unexpected(cause);
@@ -148,11 +151,17 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
   if (auto renewal = renewal_.lock(); renewal && !renewal->is_done) return renewal;
   auto renewal = std::make_shared<Renewal>(need);
   renewal_ = renewal;
+  // A request notices its abort only at its next wakeup. Until then, the call could look up a later stop and undo it.
+  const auto is_aborted = [token = renewal_] {
+    const std::shared_ptr<Renewal> awaited = token.lock();
+    const auto is_set = [](const AbortFlag& flag) { return flag->load(); };
+    return !awaited || (!awaited->abort_flags.empty() && std::ranges::all_of(awaited->abort_flags, is_set));
+  };
   const RenewalOptions options{.may_restart = need.restart != Restart::kNever,
                                .is_stopping = need.restart == Restart::kForStop,
                                .report_sequence = need.report_sequence,
                                .link_signed_unix_ms = GetSigningTime(claims_.link()),
-                               .is_aborted = [token = renewal_] { return token.expired(); }};
+                               .is_aborted = is_aborted};
   StreamApi(context_.headend)
       .RenewPlayback(StreamId{claims_.stream_id()}, claims_.resume_epoch(), options,
                      lifetime_.Bind([this, token = renewal_](const AdmissionResult& admission) {

@@ -64,6 +64,7 @@ class StreamAccess {
     Need need;
     std::optional<Error> error;
     bool is_done = false;
+    std::vector<AbortFlag> abort_flags;  // Of the requests that have awaited it.
   };
 
   // Runs until `is_sufficient` holds for the lease.

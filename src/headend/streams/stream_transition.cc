@@ -100,7 +100,10 @@ class GrantDecision {
     proto::ViewerRequest url;
     url.set_issue_unix_ms(renew.issue_unix_ms());
     if (!CheckAccess(url)) return Transition{{kRevoke, kReject}, std::move(record_)};
-    const bool is_restart = !IsStreamActive(record_) || (viewer_.is_stopping() && !renew.is_stopping());
+    // The polls may have reported a close since the record was read.
+    const bool has_just_ended = HasReservation(record_, owner_.group) && owner_.reservation == nullptr;
+    const bool is_restart =
+        !IsStreamActive(record_) || has_just_ended || (viewer_.is_stopping() && !renew.is_stopping());
     if (is_restart && renew.has_stopped_epoch() && renew.stopped_epoch() != ticket_.resume_epoch()) {
       return MakeError(ErrorCode::kSupersededRequest,
                        "stream {} has stopped with resume_epoch {}, not stopped_epoch {}", FormatStreamId(),

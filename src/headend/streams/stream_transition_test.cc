@@ -106,6 +106,8 @@ std::vector<Case> ListCases() {
        fail(kSupersededRequest)},
       {"Restart", stopped, "renew { resume_epoch: 90 stopped_epoch: 100 }", readmission, "viewer_epoch: 90", 0},
       {"DelayedRestart", stopped, "renew { resume_epoch: 90 stopped_epoch: 0 }", fail(kSupersededRequest), "", 0},
+      {"RenewalThatWasReadBeforeAClose", "", "renew { resume_epoch: 90 stopped_epoch: 0 }", fail(kSupersededRequest),
+       "", 0},
       {"Takeover", "ticket { link_id: 8 } is_paused: true", "renew { resume_epoch: 90 scope: EPOCH }", takeover,
        "viewer_epoch: 90 is_paused: true viewer { start_epoch: 90 }"},
       {"TakeoverForStop", "", "renew { resume_epoch: 90 scope: EPOCH is_stopping: true }", takeover,

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "tests/simulation/system/gateway_fixture.h"
+#include "tests/simulation/system/server_faults.h"
 
 namespace stripecast {
 namespace {
@@ -126,6 +127,42 @@ TEST_F(GatewayTest, ReportsWithoutNumbersKeepTheirOrderAcrossGatewaysWithWrongCl
     SimulatedGateway& gateway = position_s >= 60 ? gateway_ : other_gateway_;
     ASSERT_TRUE(Report(gateway, claims, position_s * 1s, PlayerState::kPaused));
     EXPECT_EQ(LookUpStream(claims).position_s(), position_s);
+  }
+}
+
+TEST_F(GatewayTest, ASegmentRequestDoesNotUndoAStopThatArrivesWhileItsGatewayLoadsTheTitle) {
+  SyntheticTitle title = CreateRendition(kUnitLength, 10);
+  proto::MediaDescription description;
+  description.ParseFromString(title.media_description);
+  description.GetReflection()->MutableUnknownFields(&description)->AddLengthDelimited(1000, std::string(300'000, 'x'));
+  title.name = "large description";
+  title.media_description = description.SerializeAsString();
+  SaveTitle(title);
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, title.name).value();
+
+  other_gateway_.process.host().link_mbit = 2;  // The description takes 1.2 s.
+  std::optional<Result<Playback::File>> segment;
+  RequestSegment(other_gateway_, claims, 0, 3, [&](Result<Playback::File> file) { segment = std::move(file); });
+  world_.RunFor(300ms);
+  ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kStopped));
+  ASSERT_TRUE(world_.RunUntil([&] { return segment.has_value(); }));
+  EXPECT_FALSE(*segment);
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+}
+
+// The other gateway reaches no node, so it asks a head-end after 2 s, and no notice wakes its request.
+TEST_F(GatewayTest, AnAbortedSegmentRequestDoesNotUndoAStopAtAnotherGateway) {
+  PartitionHost(other_gateway_.process.host(), ListHosts(world_, "node"), Direction::kBoth);
+  other_gateway_.process.host().network_delay = 30ms;
+  for (Duration abort_delay = 2s; abort_delay < 2300ms; abort_delay += 20ms) {
+    const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+    const auto is_aborted = std::make_shared<std::atomic<bool>>(false);
+    other_gateway_.playbacks.GetPlayback(claims).ReadFile("0/0/3.m4s", claims, is_aborted, [](const auto&) {});
+    world_.RunFor(abort_delay);
+    *is_aborted = true;
+    ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kStopped));
+    world_.RunFor(2s);
+    EXPECT_EQ(LookUpStream(claims).state(), "stopped") << ToSeconds(abort_delay);
   }
 }
 
