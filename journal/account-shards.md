@@ -52,7 +52,7 @@ record is none, since it can stem from a report that reached only one node.
 ## Limits
 
 - With two groups, a start needs only one, so a key can get a second stream if the groups fail in turn. No quorum of two tolerates a fault.
-  Requiring both would fail every keyed start during an outage, so `shard_test.cc` has this as an expected failure.
+  Requiring both would fail every keyed start during an outage, so `shard_test.cc` has this as an expected failure; see [the argument](bugs/shards-unknown-after-two-faults.md).
 - A revocation at first marked only the resident streams in their groups, so the loss of a shard revived the archived ones. It now marks those too, in the background.
   Letting the revocation of all links cover streams was rejected: it would refuse the resumes of every other account.
 - A draining group leaves the shards at once, so three groups with one draining behave as two.

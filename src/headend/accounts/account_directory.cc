@@ -14,6 +14,8 @@ constexpr Duration kRevokedListTimeout = 5s;
 constexpr int kMaxReadBatchSize = 64;
 // The release of a stream's reservation is on its nodes' disks by then, and its owner has normally copied it.
 constexpr Duration kMinRepairAge = 5s;
+// An attempt sends nothing while the group is unavailable.
+constexpr Duration kMarkRetryDelay = 2s;
 
 proto::AccessShards MakeRevokedStreamSearch(const proto::StreamRecord& revocation) {
   proto::AccessShards request;
@@ -182,7 +184,15 @@ Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, Strea
 }
 
 Task<> AccountDirectory::MarkRevokedStreams(RecordList copies, proto::StreamRecord revocation) {
-  for (const proto::StreamRecord& copy : copies) co_await registry_.ReconcileStream(copy, revocation);
+  const TimePoint deadline = context_.loop.Now() + kRevocationRetention;
+  for (auto copy = copies.begin(); copy != copies.end() && context_.loop.Now() < deadline;) {
+    const auto marked = co_await registry_.ReconcileStream(*copy, revocation);
+    if (marked || (marked.error().code != ErrorCode::kUnavailable && marked.error().code != ErrorCode::kTimeout)) {
+      ++copy;
+    } else {
+      co_await SleepFor(context_.loop, kMarkRetryDelay);
+    }
+  }
   co_return {};
 }
 

@@ -232,19 +232,44 @@ TEST_F(ShardTest, StoppedStreamsStayRevokedAfterTheLossOfTheirShards) {
   EXPECT_EQ(ResumeStream(other).value().start_time, 90s);
 }
 
-TEST_F(ShardTest, ExpectedFailureARevocationThatAStreamsGroupMissedOutlastsTheLossOfItsShard) {
-  for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
-  std::vector<Admission> streams;
-  for (int index = 0; index < 8; ++index) streams.push_back(WatchAndStop(fmt::format("revoked-{}", index), 90s));
-  SetGroupDown(0, true);
-  for (int index = 0; index < 8; ++index)
-    ASSERT_TRUE(SendRequest({"DELETE", fmt::format("/v1/accounts/revoked-{}/streams", index)}));
+class MissedRevocationTest : public ShardTest {
+ protected:
+  // Revokes the accounts of stopped streams while their group 0 is down, and leaves it down.
+  void SetUp() override {
+    ShardTest::SetUp();
+    for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
+    for (int index = 0; index < 8; ++index) streams_.push_back(WatchAndStop(fmt::format("revoked-{}", index), 90s));
+    SetGroupDown(0, true);
+    for (int index = 0; index < 8; ++index)
+      ASSERT_TRUE(SendRequest({"DELETE", fmt::format("/v1/accounts/revoked-{}/streams", index)}));
+  }
+  void RemoveOtherGroups() {
+    for (const GroupIndex group : {1, 2, 3, 4, 5}) RemoveGroup(group);
+    world.RunFor(5s);
+  }
+  bool CanResumeAnyStream() {
+    return std::ranges::any_of(streams_, [this](auto& stream) { return ResumeStream(stream).has_value(); });
+  }
+
+  std::vector<Admission> streams_;
+};
+
+TEST_F(MissedRevocationTest, OutlastsTheLossOfItsShardAfterTheGroupsReturn) {
   SetGroupDown(0, false);
   world.RunFor(5s);
-  for (const GroupIndex group : {1, 2, 3, 4, 5}) RemoveGroup(group);
-  world.RunFor(5s);
-  const bool is_resumed =
-      std::ranges::any_of(streams, [this](auto& stream) { return ResumeStream(stream).has_value(); });
+  RemoveOtherGroups();
+  EXPECT_FALSE(CanResumeAnyStream());
+}
+
+// Only the head-end that took the request still has the revocation then.
+TEST_F(MissedRevocationTest, ExpectedFailureOutlastsTheLossOfItsShardAndOfItsHeadendDuringTheOutage) {
+  for (size_t index = 0; index < headends.size(); ++index)
+    headends[index].emplace(world, fmt::format("headend-{}", index), keys, catalog, database);
+  SetOwner(0, 0);
+  RemoveOtherGroups();
+  SetGroupDown(0, false);
+  world.RunFor(10s);
+  const bool is_resumed = CanResumeAnyStream();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_resumed), "is_resumed");
 }
 
