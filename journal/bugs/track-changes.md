@@ -11,8 +11,12 @@ These were found by using `tracks add` and `tracks remove` on titles that differ
 
 | Option for the default | Result |
 |---|---|
-| A priority in `TrackLabel` | Exact, also for subtitles, but a change of the stored format. It remains the way to lift the limit below |
+| A flag in `TrackLabel` (chosen later) | Exact, also for subtitles. It changes the stored format, which was unreleased |
 | Tracks that the first revision lacks | A restored backup has one revision |
-| Tracks that are in no export (chosen) | Survives a restore. A removed rendition's audio is in no export either, so a track with an exported track's label does not count |
+| Tracks that are in no export (chosen first) | Survives a restore. A removed rendition's audio is in no export either, so a track with an exported track's label does not count |
 
-Subtitles are in no export, so two flagged ones cannot be told from Matroska's habit of flagging all. `tracks add` warns.
+Subtitles are in no export, so two flagged ones could not be told from Matroska's habit of flagging all, and `tracks add` only warned. `is_chosen_default` replaced
+that warning and the comparison with the exports.
+
+An original video of a ladder that mixes containers was added a second time. The ingest had aligned it with the other sources, so its times and its track id differed. An addition now
+also recognizes a rendition by its `source_sha256`. An equal track is still uploaded, because that repairs a damaged one.

@@ -70,6 +70,7 @@ void OverrideLabel(const proto::TrackLabel& manifest_label, proto::TrackLabel& l
   SetLanguage(manifest_label.language(), label);
   if (!manifest_label.name().empty()) label.set_name(manifest_label.name());
   label.set_is_default(manifest_label.is_default());
+  label.set_is_chosen_default(manifest_label.is_chosen_default());
   for (const int role : manifest_label.roles()) AddRole(static_cast<proto::TrackRole>(role), label);
 }
 

@@ -59,7 +59,8 @@ void AppendChoice(TrackLocation location, const proto::TrackLabel& label, std::v
                      .name = name,
                      .language = ConvertToLanguageTag(label.language()),
                      .roles = {label.roles().begin(), label.roles().end()},
-                     .is_default = label.is_default()});
+                     .is_default = label.is_default(),
+                     .is_chosen_default = label.is_chosen_default()});
 }
 
 // A player selects by language and accessibility preferences, and never selects a commentary by itself.
@@ -78,16 +79,11 @@ void MarkAutoselected(std::vector<TrackChoice>& choices) {
   }
 }
 
-// Returns whether `location` is a stored track that `tracks add` has marked as the default. The audio of a removed
-// rendition is in no export either, but it has the label of one that is.
-bool IsAddedDefault(const Presentation& presentation, TrackLocation location) {
-  const proto::TrackLabel& label = presentation.GetMedia(location.rendition).GetTrack(location.track).label();
-  const auto has_label = [&](const std::optional<RenditionIndex>& index) {
-    return index && presentation.renditions[*index] && !presentation.renditions[*index]->IsVideo(0) &&
-           presentation.GetMedia(*index).GetTrack(0).label().SerializeAsString() == label.SerializeAsString();
-  };
-  return label.is_default() && presentation.renditions[location.rendition]->track_id &&
-         std::ranges::none_of(presentation.exports | std::views::join, has_label);
+// Gives the default to the user's latest choice, if there is one.
+void MarkChosenDefault(std::vector<TrackChoice>& choices) {
+  const auto chosen = std::ranges::find(choices.rbegin(), choices.rend(), true, &TrackChoice::is_chosen_default);
+  if (chosen == choices.rend()) return;
+  for (TrackChoice& choice : choices) choice.is_default = &choice == &*chosen;
 }
 
 double GetMeanFrameRate(const RenditionMedia& media) {
@@ -126,12 +122,10 @@ std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std:
     roles.erase(std::ranges::remove(roles, proto::TRACK_ROLE_FORCED).begin(), roles.end());
     AppendChoice(location, label, choices);
   }
-  const auto default_choice = std::ranges::max_element(choices, {}, [&](const TrackChoice& choice) {
-    // The user's latest choice overrides the flags of the sources.
-    const auto added_rank = IsAddedDefault(presentation, choice.location) ? &choice - choices.data() : -1;
-    return std::tuple(
-        added_rank, choice.is_default,
-        !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) && !choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED));
+  MarkChosenDefault(choices);
+  const auto default_choice = std::ranges::max_element(choices, {}, [](const TrackChoice& choice) {
+    return std::pair(choice.is_default, !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) &&
+                                            !choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED));
   });
   for (TrackChoice& choice : choices) choice.is_default = &choice == &*default_choice;
   MarkAutoselected(choices);
@@ -143,6 +137,7 @@ std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation) {
   for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
     AppendChoice({.track = static_cast<TrackIndex>(choices.size())}, track->label(), choices);
   }
+  MarkChosenDefault(choices);
   // Matroska sets the flag unless a muxer clears it, so it means nothing if several tracks have it.
   const bool has_one_default = std::ranges::count(choices, true, &TrackChoice::is_default) == 1;
   for (TrackChoice& choice : choices) choice.is_default &= has_one_default;

@@ -17,9 +17,10 @@ struct TrackChoice {
   TrackLocation location;  // For subtitles, `track` is an index in Presentation::ListSubtitles.
   std::string name;        // Unique in its list; valid UTF-8 without control characters.
   std::string language;
-  std::vector<int> roles;        // Values of proto::TrackRole.
-  bool is_default = false;       // Set for exactly one audio track, and for at most one subtitle track.
-  bool is_autoselected = false;  // Set for one track of each language and purpose: the default, or else the first.
+  std::vector<int> roles;          // Values of proto::TrackRole.
+  bool is_default = false;         // Set for exactly one audio track, and for at most one subtitle track.
+  bool is_chosen_default = false;  // See TrackLabel.
+  bool is_autoselected = false;    // Set for one track of each language and purpose: the default, or else the first.
 };
 
 std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks);

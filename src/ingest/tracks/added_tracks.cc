@@ -81,6 +81,7 @@ Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::str
   const bool is_default = input.label.is_default() || label.is_default();
   OverrideLabel(label, input.label);
   input.label.set_is_default(is_default);
+  input.label.set_is_chosen_default(label.is_default());
 
   if (!main_track || !*main_track) {
     if (input.is_packaged) return MakeError(ErrorCode::kInvalidArgument, "the playlist has no video or audio");

@@ -128,7 +128,6 @@ class AddedContent : public IngestContent {
         }
         std::ranges::copy(summary->source.warnings, std::back_inserter(warnings));
       }
-      WarnOfSecondDefault(sources_[index].subtitles, warnings);
       upload.QueueSubtitles(sources_[index].subtitles, times_.timeline.duration());
       for (const std::string& warning : warnings) attempt.result().warnings.push_back(file.name + ": " + warning);
     }
@@ -144,22 +143,6 @@ class AddedContent : public IngestContent {
  private:
   static std::unexpected<Error> NameFile(const AddedFile& file, const Error& error) {
     return MakeError(error.code, "cannot add {}: {}", file.name, error.message);
-  }
-
-  // Players get a default subtitle track only if no other has that flag.
-  void WarnOfSecondDefault(std::span<const proto::SubtitleTrack> added, std::vector<std::string>& warnings) const {
-    const auto track = std::ranges::find_if(added, [](const auto& entry) { return entry.label().is_default(); });
-    if (track == added.end()) return;
-    for (const auto& [index, manifest] : manifests_) {
-      const proto::MediaDescription description = ParseMediaDescription(manifest);
-      for (const proto::SubtitleTrack& other : description.subtitles()) {
-        if (!other.label().is_default() || other.source_sha256() == track->source_sha256()) continue;
-        warnings.push_back(
-            fmt::format("the subtitle track {:016x} is also marked as the default, so players select "
-                        "neither; remove that track, and add it again without the mark",
-                        base_.title().tracks(static_cast<int>(index)).track_id()));
-      }
-    }
   }
 
   const TitleContext& context_;

@@ -67,6 +67,7 @@ Task<SplitSummary> TrackUpload::UploadSource(TrackReader& reader, std::string so
   QueueSubtitles(std::move(pass->summary.subtitles), pass->tracks.front().manifest.timeline.duration());
   proto::RenditionInfo rendition;
   rendition.set_source_sha256(!source_sha256.empty() ? source_sha256 : pass->summary.source.source_sha256);
+  if (HasSourceWithOtherTimes(rendition.source_sha256(), pass->tracks.front())) co_return std::move(pass->summary);
   bool is_digest_valid = true;
   for (size_t track = 0; track < known_indexes.size(); ++track) {
     Manifest& manifest = pass->tracks[track].manifest;
@@ -143,6 +144,15 @@ Task<std::vector<ReplicaWriter*>> TrackUpload::OpenWriters(const TrackBatch& fir
   std::vector<ReplicaWriter*> writers(first_batch.init_segments.size());
   for (auto writer = opened->begin(); const size_t track : sent_tracks) writers[track] = *writer++;
   co_return writers;
+}
+
+bool TrackUpload::HasSourceWithOtherTimes(const std::string& source_sha256, const KnownTrack& video) const {
+  return std::ranges::any_of(title_.title().renditions(), [&](const proto::RenditionInfo& rendition) {
+    const auto known = known_tracks_.find(rendition.export_tracks(0));
+    return rendition.source_sha256() == source_sha256 && known != known_tracks_.end() &&
+           known->second.description.tracks(0).height() == video.description.tracks(0).height() &&
+           known->second.manifest.media_description != video.manifest.media_description;
+  });
 }
 
 std::vector<std::optional<uint32_t>> TrackUpload::FindKnownAudio(const Pass& pass) const {

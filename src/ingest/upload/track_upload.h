@@ -55,6 +55,9 @@ class TrackUpload {
   Task<std::vector<ReplicaWriter*>> OpenWriters(const TrackBatch& first_batch, bool skips_known_audio);
   // Returns, for each track of `pass`, the index of a known track with the same audio. No index occurs twice.
   [[nodiscard]] std::vector<std::optional<uint32_t>> FindKnownAudio(const Pass& pass) const;
+  // Returns whether a rendition of the base has this source, but not the same `video`. An ingest aligns the sources of
+  // a ladder with each other, so it may have given them other times than a later addition does.
+  [[nodiscard]] bool HasSourceWithOtherTimes(const std::string& source_sha256, const KnownTrack& video) const;
   Task<> UploadSubtitles(QueuedSubtitles subtitles, ReplicaWriter& writer, Manifest& manifest);
   // Lists the track that `writer` has received, and starts to prepare it. Returns its index, which is that of the
   // base's track if it has the same id.

@@ -12,6 +12,7 @@ inline proto::TrackLabel TakeAudioLabel(TrackInput& input) {
   if (input.is_packaged) return std::exchange(input.label, {});
   proto::TrackLabel label = input.label;
   input.label.clear_is_default();
+  input.label.clear_is_chosen_default();
   return label;
 }
 

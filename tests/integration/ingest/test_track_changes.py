@@ -12,7 +12,6 @@ import pytest
 
 from tests.support.fixture_types import StartCluster
 from tests.support.hls_client import HlsClient, count_reservations, issue_url, look_up_stream
-from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
@@ -184,32 +183,26 @@ def test_audio_of_a_removed_rendition_does_not_become_the_default(cluster: Local
     assert re.findall(r"DEFAULT=YES.*tracks/(\w+)/", playlist) == list_track_ids(cluster, "audio")[:1]
 
 
-def test_second_default_subtitle_track_is_reported(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
-    for language in ("de", "nl"):
-        (tmp_path / f"{language}.ttml").write_text(TTML.format(language))
-    for _ in range(2):
-        assert cluster.run("tracks", "add", "film", tmp_path / "de.ttml", "--default").stderr == ""
-    warning = cluster.run("tracks", "add", "film", tmp_path / "nl.ttml", "--default").stderr
-    assert f"{list_track_ids(cluster, 'subtitles')[0]} is also marked as the default" in warning
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: two flagged subtitle tracks give no default")
 def test_added_default_subtitles_replace_the_default(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
-    for language in ("de", "nl"):
+    def list_default_languages() -> list[str]:
+        playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
+        return re.findall(r'TYPE=SUBTITLES.*LANGUAGE="(\w+)",DEFAULT=YES', playlist)
+
+    for language in ("de", "de", "nl"):
         (tmp_path / f"{language}.ttml").write_text(TTML.format(language))
-        cluster.run("tracks", "add", "film", tmp_path / f"{language}.ttml", "--default")
-    playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
-    if re.findall(r'TYPE=SUBTITLES.*LANGUAGE="(\w+)",DEFAULT=YES', playlist) != ["nl"]:
-        raise KnownIssue()
+        assert cluster.run("tracks", "add", "film", tmp_path / f"{language}.ttml", "--default").stderr == ""
+        assert list_default_languages() == [language]
+    [_, latest_id] = list_track_ids(cluster, "subtitles")
+    cluster.run("tracks", "remove", "film", latest_id)
+    assert list_default_languages() == ["de"]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: an added source is aligned in another way")
 def test_original_source_is_not_added_again(cluster: LocalCluster, tmp_path: Path) -> None:
     high = encode_media(tmp_path / "high.mp4", f"{H264} {AAC}")
     low = encode_media(tmp_path / "low.mkv", f"{H264} {AAC} -s 96x54")
     cluster.run("ingest", high, low, "--title", "film")
-    if cluster.run_json("tracks", "add", "film", low)["added_tracks"]:
-        raise KnownIssue()
+    for source in (low, high):
+        assert cluster.run_json("tracks", "add", "film", source)["added_tracks"] == []
 
 
 @pytest.mark.parametrize("name, video_arguments", [("dub.mka", ""), ("low.mkv", "-map 0"), ("low.ts", "-map 0")])
