@@ -51,9 +51,4 @@ const MovieTrack& RenditionMedia::GetMovieTrack(TrackIndex track) const {
   return *movie_.FindTrack(GetTrack(track).track_id());
 }
 
-std::string RenditionMedia::WriteTrackInitSegment(TrackIndex track, uint32_t video_timescale) const {
-  return TrackPackager(GetTrack(track), GetMovieTrack(track), video_timescale)
-      .WriteInitSegment(AsBytes(description_.movie_header()));
-}
-
 }  // namespace stripecast

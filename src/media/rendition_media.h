@@ -31,8 +31,6 @@ class RenditionMedia {
 
   [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
   [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
-  // Returns the init segment for the packaged units of `track`.
-  [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track, uint32_t video_timescale = 0) const;
 
  private:
   Result<> ParseDescription(const std::string& bytes);

@@ -79,15 +79,18 @@ std::vector<std::span<const TrackFragment>> GroupFragments(std::span<const Track
 
 }  // namespace
 
-TrackPackager::TrackPackager(const proto::MediaTrack& track, const MovieTrack& movie_track, uint32_t video_timescale)
+TrackPackager::TrackPackager(const proto::MediaTrack& track, const MovieTrack& movie_track, uint32_t video_timescale,
+                             bool keeps_times)
     : track_(track),
       movie_track_(movie_track),
       timescale_change_{movie_track.timescale,
-                        movie_track.is_video() && video_timescale != 0 ? video_timescale : movie_track.timescale} {}
+                        movie_track.is_video() && video_timescale != 0 ? video_timescale : movie_track.timescale},
+      keeps_times_(keeps_times) {}
 
 std::string TrackPackager::WriteInitSegment(ByteSpan header) const {
   const auto [source, target] = timescale_change_;
-  const TrackEdits edits = {{track_.track_id(), timescale_change_.ConvertTicks(GetSegmentEditTime(track_, source))}};
+  const int64_t edit_time = keeps_times_ ? track_.edit_media_time() : GetSegmentEditTime(track_, source);
+  const TrackEdits edits = {{track_.track_id(), timescale_change_.ConvertTicks(edit_time)}};
   return stripecast::WriteInitSegment(
       source == target ? header : AsBytes(ReplaceTimescale(header, movie_track_, target)), edits);
 }
@@ -95,13 +98,13 @@ std::string TrackPackager::WriteInitSegment(ByteSpan header) const {
 std::vector<TrackFragment> TrackPackager::PackageUnit(int unit, std::span<const TrackFragment> unit_fragments) const {
   std::vector<TrackFragment> fragments = SelectFragments(unit_fragments, track_, unit);
   const uint32_t timescale = movie_track_.timescale;
-  RetimeFragments(track_, timescale, unit, fragments);
+  if (!keeps_times_) RetimeFragments(track_, timescale, unit, fragments);
   if (fragments.empty()) return {};
   if (!movie_track_.is_video()) {
     for (const TrackFragment& fragment : std::exchange(fragments, {}))
       AppendSplitAtGaps(fragment, timescale, fragments);
   }
-  PrependLeadingGap(track_, timescale, unit, fragments);
+  if (!keeps_times_) PrependLeadingGap(track_, timescale, unit, fragments);
   timescale_change_.ConvertFragments(fragments);
   return fragments;
 }

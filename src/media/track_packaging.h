@@ -15,8 +15,10 @@ constexpr std::string_view kEmptyTrackUnit("\0\0\0\10free", 8);
 // It only refers to its arguments.
 class TrackPackager {
  public:
-  // Video gets `video_timescale`, unless that is 0. Audio keeps its own.
-  TrackPackager(const proto::MediaTrack& track, const MovieTrack& movie_track, uint32_t video_timescale);
+  // Video gets `video_timescale`, unless that is 0. Audio keeps its own. With `keeps_times`, the samples and the edit
+  // list have the times of the description, instead of those of segment_timing.h.
+  TrackPackager(const proto::MediaTrack& track, const MovieTrack& movie_track, uint32_t video_timescale,
+                bool keeps_times = false);
 
   // `header` is the one in which the movie track was parsed.
   [[nodiscard]] std::string WriteInitSegment(ByteSpan header) const;
@@ -29,6 +31,7 @@ class TrackPackager {
   const proto::MediaTrack& track_;
   const MovieTrack& movie_track_;
   TimescaleChange timescale_change_;
+  bool keeps_times_;
 };
 
 // Joins consecutive fragments, except across a gap, a change of the sample entry, or auxiliary boxes. The byte counts

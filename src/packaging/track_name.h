@@ -24,6 +24,8 @@ struct StoredTrackName {
 
 // A change of the bytes that packaging yields needs a new value, because caches and players keep the earlier bytes.
 enum class PackagingVersion : uint8_t {
+  // With the decode times of 0.3.0, for the playbacks that it has started. No name states it.
+  kSourceTimes = 0,
   kSourceTimescale = 1,
   kCommonTimescale = 2,  // Only for video; see media/timeline/common_timescale.h.
 };

@@ -63,9 +63,11 @@ std::optional<TrackName> ResolveExportedTrack(const Presentation& presentation, 
   if (!rendition || !track) return std::nullopt;
   if (std::cmp_less(*rendition, token.exported_tracks_size()))
     return FindListedTrack(presentation, token.exported_tracks(static_cast<int>(*rendition)), *track);
-  const bool is_converted = *track == kVideoTrack && token.video_timescale() != 0;
-  return PackagedTrackName{static_cast<RenditionIndex>(*rendition), static_cast<TrackIndex>(*track),
-                           is_converted ? PackagingVersion::kCommonTimescale : PackagingVersion::kSourceTimescale};
+  PackagedTrackName name{static_cast<RenditionIndex>(*rendition), static_cast<TrackIndex>(*track)};
+  if (*track == kVideoTrack && token.video_timescale() != 0) name.version = PackagingVersion::kCommonTimescale;
+  // Such a player has an init segment and a buffer from before the upgrade.
+  if (token.segment_indexes().empty()) name.version = PackagingVersion::kSourceTimes;
+  return name;
 }
 
 // Returns SIZE_MAX if `name` is not that of a subtitle track.
@@ -115,9 +117,9 @@ std::optional<FilePlan> PresentationFiles::PlanTrackFile(const TrackName& name, 
   if (file_name == "init.mp4") {
     const auto* packaged = std::get_if<PackagedTrackName>(&name);
     const Buffer file = GetFile(FormatTrackName(name), [&] {
-      return packaged == nullptr
-                 ? rendition.timeline.init_segment()
-                 : rendition.media->WriteTrackInitSegment(packaged->track, GetVideoTimescale(packaged->version));
+      return packaged == nullptr ? rendition.timeline.init_segment()
+                                 : CreatePackager(*rendition.media, *packaged)
+                                       .WriteInitSegment(AsBytes(rendition.media->description().movie_header()));
     });
     return FilePlan{GetMediaType(rendition.IsVideo(location->track)), {file}};
   }

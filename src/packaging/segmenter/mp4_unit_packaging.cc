@@ -4,8 +4,10 @@
 
 namespace stripecast {
 
-uint32_t GetVideoTimescale(PackagingVersion version) {
-  return version == PackagingVersion::kCommonTimescale ? kCommonVideoTimescale : 0;
+TrackPackager CreatePackager(const RenditionMedia& media, const PackagedTrackName& name) {
+  return {media.GetTrack(name.track), media.GetMovieTrack(name.track),
+          name.version == PackagingVersion::kCommonTimescale ? kCommonVideoTimescale : 0,
+          /*keeps_times=*/name.version == PackagingVersion::kSourceTimes};
 }
 
 Result<BufferList> PackageMp4Unit(const RenditionMedia& media, const PackagedTrackName& name, UnitIndex unit,
@@ -19,9 +21,7 @@ Result<BufferList> PackageMp4Unit(const RenditionMedia& media, const PackagedTra
 BufferList WritePackagedUnit(const RenditionMedia& media, const PackagedTrackName& name, UnitIndex unit,
                              std::span<const TrackFragment> unit_fragments, const Buffer* source) {
   const auto index = static_cast<int>(unit);
-  const std::vector<TrackFragment> fragments =
-      TrackPackager(media.GetTrack(name.track), media.GetMovieTrack(name.track), GetVideoTimescale(name.version))
-          .PackageUnit(index, unit_fragments);
+  const std::vector<TrackFragment> fragments = CreatePackager(media, name).PackageUnit(index, unit_fragments);
   if (fragments.empty()) return {Buffer::CopyFrom(AsBytes(kEmptyTrackUnit))};
   // Audio is copied, so that keeping it does not keep the whole unit.
   if (source == nullptr || name.track != kVideoTrack) return {WriteTrackUnit(index, fragments)};

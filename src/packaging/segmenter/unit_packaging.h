@@ -8,8 +8,8 @@
 // kEmptyTrackUnit, as in a stored track.
 namespace stripecast {
 
-// Returns the argument `video_timescale` of TrackPackager.
-uint32_t GetVideoTimescale(PackagingVersion version);
+// The result refers to `media`.
+TrackPackager CreatePackager(const RenditionMedia& media, const PackagedTrackName& name);
 
 // For a rendition of fragmented MP4. Video shares the memory of `data`. It needs no libavcodec.
 Result<BufferList> PackageMp4Unit(const RenditionMedia& media, const PackagedTrackName& name, UnitIndex unit,

@@ -56,3 +56,27 @@ def test_playback_of_an_earlier_release_continues_only_if_all_releases_agree(
         assert b"mdat" in client.fetch_body("0/0/1.m4s")
         replace_segment_indexes(client, b"")
         assert_is_refused(client)
+
+
+def test_playback_of_an_earlier_release_keeps_its_decode_times(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """The video follows the audio's first frame by 21 ms, which 0.3.0 did not add to its decode times."""
+
+    def read_decode_time(segment: bytes) -> int:
+        return int.from_bytes(segment[segment.index(b"tfdt") + 8 :][:8], "big")
+
+    def read_edit_time(init_segment: bytes) -> int:
+        if b"elst" not in init_segment:
+            return 0
+        entry = init_segment[init_segment.index(b"elst") + 4 :]
+        return int.from_bytes(entry[16:24] if entry[0] == 1 else entry[12:16], "big")
+
+    cluster = start_cluster(group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, encode_media(tmp_path / "film.ts", f"{H264} {AAC}")))
+
+    def fetch_times() -> list[int]:
+        decode_times = [read_decode_time(client.fetch_body(f"0/0/{index}.m4s")) for index in (0, 1)]
+        return [*decode_times, read_edit_time(client.fetch_body("0/0/init.mp4"))]
+
+    times = fetch_times()
+    replace_segment_indexes(client, b"")
+    assert times[0] > 0 and fetch_times() == [time - times[0] for time in times]
