@@ -110,6 +110,7 @@ paths:
       - *token
       - {name: track, in: path, required: true, schema: {type: string, examples: [9f86d081884c7d65, 0.1.1]}}
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt, map.json]}}
+      - {name: delivery, in: query, description: Reserves the whole rate of a direct playback at this gateway., schema: {enum: [gateway]}}
     get:
       summary: Read a file that a manifest lists, or the [segment map](loader-protocol.md#the-segment-map) of a track
       responses: &file_responses

@@ -62,7 +62,9 @@ Withholding and prefetching would make one segment look slow and the next infini
 There is no load balancer, so the loader needs a list. Head-ends know the gateways from their heartbeats, but not their public URLs, and a list from them would be missing in the outage that needs it.
 So each gateway has `failover_urls`, and returns it with a playback. Only the application can know a second gateway before the first response.
 
-A loader without nodes converts by an ordinary resume, which needed no new route, and swaps the token under the library. The cost: a resume fences, so a conversion that is delayed past a resume on another device takes the stream back.
+A loader without nodes at first converted by an ordinary resume, and swapped the token under the library. A resume fences and selects the current tracks, so a conversion that was delayed past a resume on another device
+took the stream back, and one after `tracks remove` lost a rendition that the library still listed. A conditional resume would have fixed only the first. But a conversion changes nothing
+at the nodes: only the gateway's own reservation grows. So each request now asks for that with `?delivery=gateway`, which needs no head-end, no new token and no retry.
 
 ## The map
 

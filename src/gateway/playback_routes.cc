@@ -20,6 +20,7 @@ void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims&
     }));
   }
   playback.set_is_unused(false);
+  if (call.GetParameter("delivery") == "gateway") playback.ReserveFullRate();
   playback.ReadFile(std::move(path), claims, call.GetAbortFlag(),
                     call.ContinueWith([&shard, call](Playback::File file) {
                       call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache);

@@ -99,9 +99,9 @@ def test_a_loader_that_reaches_no_node_becomes_a_gateway_playback(
     network.silent_ports.update(list_node_ports(cluster))
     page.start_playback("hls", ingest_film(cluster, film))
     page.wait_for_position(16)
-    openings = page.list_requests("/playbacks$")
-    assert ['"delivery":"gateway"' in request["body"] for request in openings] == [False, True]
-    assert not [request for request in page.list_requests("/units/") if request["time"] > openings[1]["time"] + 2]
+    assert len(page.list_requests("/playbacks$")) == 1  # A resume could take the stream from a later viewer.
+    conversion_time = page.list_requests(r"\.m4s\?delivery=gateway$")[0]["time"]
+    assert not [request for request in page.list_requests("/units/") if request["time"] > conversion_time + 2]
     assert page.judge_frames().defects == []
     assert look_up_stream(cluster, page.evaluate_script("playback.streamId"))["position_s"] > 12
 

@@ -5,7 +5,6 @@ import { DownlinkEstimate } from "./transfer_policy.js";
 /** The wait for an admission before the next gateway is asked, and the wait for the last gateway. */
 const OPEN_TIMEOUT_MS = 2000;
 const LAST_OPEN_TIMEOUT_MS = 15000;
-const CONVERSION_INTERVAL_MS = 10000;
 const RETRIED_STATUSES = [408, 409, 429];
 
 /** The response of `POST /links/TOKEN/playbacks`. */
@@ -34,9 +33,7 @@ export class GatewayClient {
   private gateways: string[];
   private readonly linkPath: string;
   private playbackPath = "";
-  private resumeRequest: PlaybackRequest = { delivery: "gateway" };
-  private delivery: "direct" | "converting" | "gateway" = "direct";
-  private conversionMs = -Infinity;
+  private isConverted = false;
 
   /** `signedUrl` is any URL under a link's directory. */
   constructor(signedUrl: string, otherGateways: string[]) {
@@ -51,9 +48,9 @@ export class GatewayClient {
     return this.gateways[0] + this.playbackPath;
   }
 
-  /** False once the playback has been admitted again as a gateway playback. */
+  /** False once the playback uses only gateways. */
   mayUseNodes(): boolean {
-    return this.delivery !== "gateway";
+    return !this.isConverted;
   }
 
   /** An admission is not idempotent, so the gateways are asked one at a time, and any response is final. */
@@ -68,7 +65,6 @@ export class GatewayClient {
         if (!response.ok) throw await readHttpError(response);
         const info = (await response.json()) as PlaybackInfo;
         this.playbackPath = info.url.replace(/^(\.\.\/)+/, "");
-        this.resumeRequest = { title: request.title, stream_id: info.stream_id, delivery: "gateway" };
         this.addGateways(info.gateways);
         return info;
       } catch (error) {
@@ -80,20 +76,9 @@ export class GatewayClient {
     }
   }
 
-  /** Resumes the stream as a gateway playback, which reserves its whole rate there. Its URLs change unnoticed. */
+  /** From now on, each request asks its gateway to reserve the playback's whole rate. */
   convertPlayback(): void {
-    if (this.delivery === "gateway" || performance.now() < this.conversionMs) return;
-    this.delivery = "converting";
-    this.conversionMs = Infinity;
-    this.openPlayback(this.resumeRequest).then(
-      () => (this.delivery = "gateway"),
-      (error: unknown) => {
-        // Unless it was refused, the resume may have ended the earlier URL, and only its repetition gets the new one.
-        if (error instanceof HttpError && (error.status < 500 || error.code === "resource_exhausted"))
-          this.delivery = "direct";
-        this.conversionMs = performance.now() + (error instanceof HttpError ? CONVERSION_INTERVAL_MS : 0);
-      },
-    );
+    this.isConverted = true;
   }
 
   /** `path` is relative to the playback's directory. */
@@ -101,7 +86,7 @@ export class GatewayClient {
     return this.gateways.map((server) => ({
       server,
       role: "gateway",
-      getUrl: () => server + this.playbackPath + path,
+      getUrl: () => server + this.playbackPath + path + (this.isConverted ? "?delivery=gateway" : ""),
     }));
   }
 
@@ -110,9 +95,7 @@ export class GatewayClient {
   }
 
   /** Returns whether another attempt, at any gateway, would get the same error. */
-  isFinalError({ status, url }: Response): boolean {
-    if (status === 403 && this.delivery === "converting") this.convertPlayback();
-    if (status === 403) return this.delivery !== "converting" && url.includes(this.playbackPath);
+  isFinalError({ status }: Response): boolean {
     return status <= 500 && !RETRIED_STATUSES.includes(status);
   }
 

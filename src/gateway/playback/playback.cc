@@ -233,6 +233,16 @@ Result<> Playback::ReserveCapacity() {
   return {};
 }
 
+void Playback::ReserveFullRate() {
+  if (gateway_share_ == 1) return;
+  auto capacity = context_.capacity.ReservePlayback(claims_.reserved_bits_per_second(),
+                                                    GatewayCapacity::Claimant::kAdmittedPlayback);
+  if (!capacity) return;
+  gateway_share_ = 1;
+  reader_.UseFullRate();
+  if (reservation_.capacity) reservation_.capacity = std::move(*capacity);
+}
+
 void Playback::RecordRequest() {
   if (!experience_) experience_.emplace(context_.runtime, claims_);
   // Further requests do not extend a pause, just as they do not at the head-ends.

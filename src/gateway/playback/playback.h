@@ -55,6 +55,9 @@ class Playback {
   // arrives after a later one stands for that one, or fails with kAlreadyExists if it would open the playback.
   void ReportPosition(const PlayerReport& report, Completion<> done);
 
+  // Makes a direct playback reserve its whole rate at this gateway, unless that lacks the capacity.
+  void ReserveFullRate();
+
   // Call about once a second. Returns false once the playback may be destroyed.
   bool Update();
   // Frees what the playback holds of the gateway, until its next request.

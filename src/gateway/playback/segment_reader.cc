@@ -40,6 +40,11 @@ SegmentReader::SegmentReader(const PlaybackContext& context, StreamAccess& acces
       reserved_share_(reserved_share),
       reserved_seconds_(kBitrateTolerance * reserved_share, ToSeconds(kBurstDuration), loop_.Now()) {}
 
+void SegmentReader::UseFullRate() {
+  reserved_share_ = 1;
+  reserved_seconds_ = TokenBucket(kBitrateTolerance, ToSeconds(kBurstDuration), loop_.Now());
+}
+
 bool SegmentReader::ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) const {
   if (plan.is_video || !video_units_) return false;
   const auto* video = std::get_if<RenditionName>(&video_units_->source);

@@ -15,6 +15,9 @@ class SegmentReader {
   // The referents must outlive the reader. The gateway has reserved `reserved_share` of the playback's bitrate.
   SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter, double reserved_share);
 
+  // The gateway has raised its reservation to the playback's whole bitrate.
+  void UseFullRate();
+
   // Returns the units of `plan`, whose source it may change. `bits_per_second` is the playback's reservation at the
   // nodes. Requires a lease.
   Task<BufferList> ReadUnits(RequestScope scope, PlaybackMedia& media, FilePlan& plan, double bits_per_second);

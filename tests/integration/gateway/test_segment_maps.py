@@ -7,9 +7,12 @@ from urllib.parse import urljoin
 import pytest
 
 from tests.support.fixture_types import MakeFilm, StartCluster
-from tests.support.hls_client import HlsClient, ingest_film
+from tests.support.hls_client import HlsClient, ingest_film, resume_playback
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, H264, encode_media
+from tests.support.polling import wait_until
+from tests.support.stream_records import sum_metric
+from tests.support.title_tracks import list_tracks
 
 
 def open_playback(cluster: LocalCluster, url: str, delivery: str) -> HlsClient:
@@ -63,3 +66,24 @@ def test_a_gateway_playback_learns_no_node(
     assert client.send_request("tracks/0123456789abcdef/map.json").status == 404
     response = cluster.request("POST", urljoin(url, "playbacks"), {"delivery": "push"}, role=None)
     assert response.status == 400 and "must be gateway or direct" in response.json["error"]["message"]
+
+
+def test_a_conversion_keeps_the_tracks_and_takes_no_stream_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    films = [encode_media(tmp_path / f"{size}.mp4", f"{H264} {AAC} -s {size}") for size in ("320x180", "160x90")]
+    url = ingest_film(cluster, *films)
+    client = open_playback(cluster, url, "direct")
+    stream_id = client.report_position(0)
+    series = "gateway_reserved_bits_per_second"
+    wait_until(lambda: sum_metric(cluster, "gateways", series) > 0, "the gateway reserves its share")
+    direct_rate = sum_metric(cluster, "gateways", series)
+    removed_id = list_tracks(cluster, "film", "video")[1]["track_id"]
+    cluster.run("tracks", "remove", "film", removed_id)
+
+    path = f"tracks/{removed_id}/1-1.m4s?delivery=gateway"
+    assert b"mdat" in client.fetch_body(path)
+    wait_until(lambda: sum_metric(cluster, "gateways", series) > 40 * direct_rate, "it reserves the whole rate")
+
+    other_client, _ = resume_playback(cluster, url, stream_id)
+    assert client.send_request(path).status == 403
+    assert b"mdat" in other_client.fetch_body("0/0/1.m4s")

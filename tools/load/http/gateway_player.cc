@@ -2,6 +2,7 @@
 
 #include "base/exceptions.h"
 #include "tools/load/http/loader.h"
+#include "tools/load/http/playback_opener.h"
 #include "tools/load/http/position_reporter.h"
 
 namespace stripecast {
@@ -111,9 +112,8 @@ class GatewayPlayer final : public Player {
   void CreatePlayback(StreamId stream_id, const std::string& directory, UnitIndex unit) {
     context_.observer.OnAdmitted(stream_id, std::nullopt, unit);
     const FetchContext fetch = {pool_, gateways_, context_.log};
-    fetcher_ = session_.kind == PlayerKind::kHttpTuned
-                   ? CreateLoader(fetch, LoaderPlayback{open_target_, FormatId(stream_id), directory})
-                   : CreateDefaultFetcher(fetch);
+    fetcher_ = session_.kind == PlayerKind::kHttpTuned ? CreateLoader(fetch, /*has_playback=*/true)
+                                                       : CreateDefaultFetcher(fetch);
     playback_.emplace(context_, *fetcher_, unit);
     reporter_.emplace(context_, *fetcher_, directory + "position",
                       [this](const Error& error) { context_.observer.OnError(error); });

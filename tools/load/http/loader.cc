@@ -137,8 +137,8 @@ class SegmentDownload final : public Download {
 
 class Loader final : public Fetcher {
  public:
-  Loader(FetchContext context, std::optional<LoaderPlayback> playback, Duration silence_timeout)
-      : gateways_(context, std::move(playback), silence_timeout) {}
+  Loader(FetchContext context, bool has_playback, Duration silence_timeout)
+      : gateways_(context, has_playback, silence_timeout) {}
 
   std::unique_ptr<Download> FetchFile(FileRequest request, DownloadSink sink,
                                       Completion<DownloadSummary> done) override {
@@ -167,9 +167,8 @@ class Loader final : public Fetcher {
 
 }  // namespace
 
-std::unique_ptr<Fetcher> CreateLoader(FetchContext context, std::optional<LoaderPlayback> playback,
-                                      Duration silence_timeout) {
-  return std::make_unique<Loader>(context, std::move(playback), silence_timeout);
+std::unique_ptr<Fetcher> CreateLoader(FetchContext context, bool has_playback, Duration silence_timeout) {
+  return std::make_unique<Loader>(context, has_playback, silence_timeout);
 }
 
 }  // namespace stripecast

@@ -44,7 +44,7 @@ class StaticPlayer final : public Player {
         pool_(context.runtime),
         fetcher_(context.session.kind == PlayerKind::kHttpDefault
                      ? CreateDefaultFetcher({pool_, selector_, context.log})
-                     : CreateLoader({pool_, selector_, context.log}, std::nullopt, loader_idle_timeout)) {}
+                     : CreateLoader({pool_, selector_, context.log}, /*has_playback=*/false, loader_idle_timeout)) {}
 
   void RequestStream() override {
     const SessionPlan& session = context_.session;

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/exceptions.h"
+#include "protocol/api_error.h"
 
 namespace stripecast {
 namespace {
