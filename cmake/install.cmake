@@ -10,7 +10,8 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeca
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripecast.conf)
 install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME stripecast.conf)
 install(DIRECTORY packaging/config packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
-install(FILES packaging/nginx.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
+install(FILES packaging/nginx.conf packaging/cdn-nginx.conf packaging/cdn-varnish.vcl
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES web/node_modules/hls.js/LICENSE TYPE DOC RENAME LICENSE.hls.js)

@@ -59,7 +59,7 @@ paths:
                 delivery:
                   enum: [gateway, direct]
                   default: gateway
-                  description: Only a [loader](loader-protocol.md) may ask for `direct`. Its maps tell whether it got that.
+                  description: Only a [loader](loader-protocol.md) may ask for `direct`. Its maps tell whether it got that. A link for a CDN ignores it.
       responses:
         "200":
           description: The playback.
@@ -111,6 +111,10 @@ paths:
       - {name: track, in: path, required: true, schema: {type: string, examples: [9f86d081884c7d65, 0.1.1]}}
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 4-5.m4s, t720000.m4s, cues.vtt, map.json]}}
       - {name: delivery, in: query, description: Reserves the whole rate of a direct playback at this gateway., schema: {enum: [gateway]}}
+      - name: CMCD
+        in: query
+        schema: {type: string, examples: ["bl=21300,bs,pr=1.5,su"]}
+        description: Or the headers `CMCD-Request` and `CMCD-Status`. For a video segment, these keys give [a position and waits](players.md#players-with-cmcd).
     get:
       summary: Read a file that a manifest lists, or the [segment map](loader-protocol.md#the-segment-map) of a track
       responses: &file_responses
@@ -162,4 +166,23 @@ paths:
         "200":
           description: The playback's stream.
           content: {application/json: {schema: {type: object, properties: {stream_id: {type: string}}}}}
+        default: *error
+  /cdn/{token}/{track_id}/{file}:
+    parameters:
+      - *token
+      - &track_id {name: track_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, t720000.m4s]}}
+      - &secret {name: Stripecast-CDN-Secret, in: header, schema: {type: string}, description: Required if the gateway has `cdn_secrets`.}
+    get:
+      summary: Read a file that the manifests of a [CDN playback](cdn.md) list
+      description: Any file but the playlist is immutable, and the same for every token that has its track.
+      responses: *file_responses
+  /cdn-authorizations/{token}/{track_id}:
+    parameters: [*token, *track_id, *secret]
+    get:
+      summary: Ask whether an edge may serve a track to a playback from its cache
+      description: It also keeps the playback's reservation, or admits its stream again.
+      responses:
+        "204": {description: "It may, for the `max-age` of `Cache-Control`."}
+        "403": {description: "The stream was revoked or resumed, the playback lacks the track or is not for a CDN, or the secret is wrong."}
         default: *error

@@ -40,6 +40,7 @@ paths:
                 account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
                 max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
                 expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
+                cdn: {type: boolean, default: false, description: "The link's media is for [a CDN](cdn.md), which may store it for all viewers."}
       responses:
         "200":
           description: Paths that are valid on every gateway. The last two require a title.
@@ -195,7 +196,7 @@ paths:
                 sequence: {type: integer, description: Different for each resume of that client.}
                 viewer_epoch: {type: integer, description: From a lookup of the stream just before.}
                 is_adaptive: {type: boolean, description: As for an admission. A new reservation starts from the highest rendition.}
-                delivery: {enum: [push, gateway, direct], description: As for an admission. With `direct`, a stream that was admitted with prefix XOR needs a new reservation.}
+                delivery: {enum: [push, gateway, direct, cdn], description: As for an admission. With `direct`, a stream that was admitted with prefix XOR needs a new reservation.}
                 has_separate_audio: {type: boolean, description: As for an admission.}
                 needs_any_two_renditions: {type: boolean, description: As for an admission.}
                 link_id: {type: string, description: As for an admission.}
@@ -956,9 +957,9 @@ components:
           default: false
           description: The ticket also covers the lower renditions. If `rendition` does not fit, the highest that does is admitted.
         delivery:
-          enum: [push, gateway, direct]
+          enum: [push, gateway, direct, cdn]
           default: push
-          description: With `direct`, the ticket permits [unit requests](unit-requests.md). Both `direct` and `gateway` imply `is_adaptive`, which alone selects `gateway`.
+          description: With `direct`, the ticket permits [unit requests](unit-requests.md). A gateway uses `cdn` for the links of [a CDN](cdn.md). All values but `push` imply `is_adaptive`, which alone selects `gateway`.
         has_separate_audio: {type: boolean, default: false, description: An adaptive stream also reserves its lowest rendition.}
         needs_any_two_renditions: {type: boolean, default: false, description: That addition is the second highest rendition instead.}
     Grant:
@@ -975,7 +976,7 @@ components:
             parity_count: {type: integer}
             slots: {type: array, items: {type: object, properties: {viewer_address: {type: string}, public_url: {type: string}}}}
         unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
-        delivery: {enum: [push, gateway, direct], description: That of the ticket. It is `gateway` in place of `direct` while a node lacks a `public_url`.}
+        delivery: {enum: [push, gateway, direct, cdn], description: That of the ticket. It is `gateway` in place of `direct` while a node lacks a `public_url`.}
         deferrable_slots: {type: integer, description: A bit for each slot that the first frame is not expected to need.}
         start_s: {type: number}
         bits_per_second: {type: number}

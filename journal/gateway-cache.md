@@ -1,6 +1,6 @@
 # The gateway as a cache
 
-Status: built, except for the [CDN mode](#cdn-not-built) and CMCD. [playback-credential.md](playback-credential.md) has the credential, the unit request and
+Status: built. [cdn.md](cdn.md) has the CDN mode, and [cmcd.md](cmcd.md) the use of CMCD. [playback-credential.md](playback-credential.md) has the credential, the unit request and
 the segment map; `src/protocol/gateway.proto` has the messages.
 
 ## Problem
@@ -89,12 +89,3 @@ All runs had TLS, on a host of 32 cores that other work saturated.
 | `proxy_faults.json` with a quarter of the viewers, titles, links and cache, on four cores, after the change of the CPU limit | Passes: 296 viewers, no stall, start p99 0.91 s, seek p99 0.51 s. Neither failed scenario has run at full size since |
 | CPU time of a start with a new connection, three playlists and two init segments; 3 × 500 at a load average of 90 to 115 | Gateway 7.5 to 7.7 ms, nodes 15 to 17 ms, head-end 3.2 ms. The goal of 3 ms is missed. [start-cost.md](start-cost.md) has the profile and later figures |
 | Growth of the gateway's RSS for each of those playbacks | 8.8, 1.7 and 0.2 KiB |
-
-## CDN (not built)
-
-| Request | Answer |
-|---|---|
-| `GET /cdn/TOKEN/TRACK_ID/SEGMENT` | Immutable media. The cache key omits `TOKEN`; the origin also requires the edge's own credential |
-| `GET /cdn-authorizations/TOKEN/TRACK_ID` | 204 with a `max-age` of the authorization's lifetime less the lease, or 403, which is never cached. It keeps the playback alive |
-
-`SEGMENT` states a unit range and the packaging version. Playlists and position reports stay under `/playbacks/`, and are never cached.

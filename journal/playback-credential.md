@@ -45,7 +45,7 @@ message Ticket {
     PUSH = 0;      // The viewer library. Subscribe treats any other ticket like this one.
     GATEWAY = 1;   // Unit requests from gateways, under a lease.
     DIRECT = 2;    // Unit requests from a loader, and from gateways as its last resort.
-    CDN = 3;       // reserved_bits_per_second is 0; misses are charged to the CDN's own stream.
+    CDN = 3;       // Its misses use the origin reservation of journal/cdn.md.
     DOWNLOAD = 4;  // Spare capacity only, and not counted by max_streams.
   }
   Delivery delivery = 17;  // It replaces is_adaptive, whose stored values are its first two: all but PUSH may fetch any covered track in any order.

@@ -68,22 +68,23 @@ void CapacityMonitor::UpdateAverages() {
   update(refusals_per_second_, sample_.refusal_count - previous.refusal_count);
 }
 
-double CapacityMonitor::EstimateCpuMbit() const {
+double CapacityMonitor::EstimateCoreCount() const {
   const double pool_core_count = sample_.cpu.pool_core_count;
   const double max_core_count = std::min<double>(pool_core_count, options_.worker_threads);
   const double idle_core_count = pool_core_count * std::max(1 - busy_share_, 0.0);
   // On busy cores, a worker that is always runnable would get the share that it now gets while it is runnable.
   const double running_share =
       (used_core_count_ + kCalibrationCoreCount) / (used_core_count_ + kCalibrationCoreCount + waiting_thread_count_);
-  const double core_count =
-      std::min(std::max(used_core_count_ + idle_core_count, running_share * max_core_count), max_core_count);
+  return std::min(std::max(used_core_count_ + idle_core_count, running_share * max_core_count), max_core_count);
+}
 
+double CapacityMonitor::EstimateCpuMbit(double added_miss_share) const {
   const double calibration_rate = kCalibrationCoreCount / calibrated_seconds_per_byte_ / 2;  // In each direction.
   const double sent_rate = sent_bytes_per_second_ + calibration_rate;
   const double fetched_rate = fetched_bytes_per_second_ + calibration_rate;
   const double seconds_per_byte = (used_core_count_ + kCalibrationCoreCount) / (sent_rate + fetched_rate);
-  const double miss_share = std::min((fetched_rate / sent_rate) + kSeekBurstShare, 1.0);
-  return 8e-6 * kGatewayCpuShare * core_count / ((1 + miss_share) * seconds_per_byte);
+  const double miss_share = std::min((fetched_rate / sent_rate) + added_miss_share, 1.0);
+  return 8e-6 * EstimateCoreCount() / ((1 + miss_share) * seconds_per_byte);
 }
 
 void CapacityMonitor::UpdateLimits() {
@@ -91,7 +92,11 @@ void CapacityMonitor::UpdateLimits() {
   GatewayCapacity::Limits limits{.link_mbit = options_.link_mbit};
   limits.memory_mbit =
       8e-6 * static_cast<double>(uint64_t{options_.cache_mib} << 20) / ToSeconds(kCachedMediaPerPlayback);
-  if (calibrated_seconds_per_byte_ > 0) limits.cpu_mbit = EstimateCpuMbit();
+  if (calibrated_seconds_per_byte_ > 0) {
+    limits.cpu_mbit = kGatewayCpuShare * EstimateCpuMbit(kSeekBurstShare);
+    limits.peak_cpu_mbit = EstimateCpuMbit(/*added_miss_share=*/0);
+    limits.has_idle_cpu = used_core_count_ < kNewPlaybackShare * kGatewayCpuShare * EstimateCoreCount();
+  }
   limits.retry_after = std::clamp<Duration>(std::lround(refusals_per_second_) * kRetryDelayPerRefusalRate,
                                             kRefusalRetryDelay, kMaxRetryDelay);
 
@@ -102,12 +107,15 @@ void CapacityMonitor::UpdateLimits() {
   limits.playback_count = static_cast<uint64_t>(
       std::clamp(free_descriptor_count, 0.0, worker_count * kMaxHttpConnectionCount) / kDescriptorsPerPlayback);
   capacity_.SetLimits(limits);
+  capacity_.UpdateOrigin(options_.cdn_origin_share, runtime_.loop.Now());
 
   const GatewayCapacity::Status status = capacity_.GetStatus();
   GetGauge(runtime_.metrics, "gateway_reserved_bits_per_second", "The sum of the open streams' mean bitrates.")
       .Set(1e6 * status.reserved_mbit);
   GetGauge(runtime_.metrics, "gateway_capacity_bits_per_second", "What new playbacks may raise that sum to.")
       .Set(1e6 * status.capacity_mbit);
+  GetGauge(runtime_.metrics, "gateway_origin_bits_per_second", "What is reserved for the cache misses of CDNs.")
+      .Set(1e6 * status.origin_mbit);
 }
 
 }  // namespace stripecast

@@ -38,7 +38,9 @@ class CapacityMonitor {
 
   [[nodiscard]] Sample TakeSample() const;
   void UpdateAverages();
-  [[nodiscard]] double EstimateCpuMbit() const;
+  [[nodiscard]] double EstimateCoreCount() const;
+  // Returns the bitrate that would keep all of those cores busy if a further `added_miss_share` of it missed the cache.
+  [[nodiscard]] double EstimateCpuMbit(double added_miss_share) const;
   void UpdateLimits();
 
   Runtime runtime_;

@@ -38,12 +38,13 @@ class GatewayImpl : public Gateway {
         response_budget_(options.max_playbacks_per_url),
         status_reporter_(runtime, keys, options, monitor_.capacity()) {}
 
-  Result<> StartServers(const std::string& address) {
+  Result<> StartServers(const std::string& address, const GatewayOptions& options) {
     for (const Shard& shard : pool_.shards()) {
       auto server = HttpServer::Listen(shard.runtime, address);
       if (!server) return ForwardError(server);
       (*server)->SetAuthenticator(std::bind_front(AuthenticatePlayer, std::cref(shard)));
       AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
+      AddCdnRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_}, options);
       AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddWebAssetRoutes(**server, "/player/", GetPlayerAssets(), /*connect_sources=*/"*");
       AddWebAssetRoutes(**server, "/loader/", GetLoaderAssets());
@@ -90,7 +91,7 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const GatewayHo
   const auto address = ResolveFreeAddress(runtime.transport, options.listen);
   if (!address) return ForwardError(address);
   auto gateway = std::make_unique<GatewayImpl>(runtime, host, keys, options, workers);
-  if (const auto started = gateway->StartServers(*address); !started) return ForwardError(started);
+  if (const auto started = gateway->StartServers(*address, options); !started) return ForwardError(started);
   if (options.metrics_listen.empty()) return gateway;
   if (const auto started = gateway->StartMetricsServer(runtime, options.metrics_listen); !started)
     return ForwardError(started);

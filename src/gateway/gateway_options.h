@@ -5,8 +5,15 @@
 #include <vector>
 
 #include "io/net/address_syntax.h"
+#include "protocol/origin_reservation.h"
 
 namespace stripecast {
+
+inline constexpr StringSyntax kSecretSyntax{
+    [](const std::string& text) {
+      return text.size() >= 16 && std::ranges::all_of(text, [](char byte) { return byte > ' ' && byte <= '~'; });
+    },
+    "at least 16 printable ASCII characters without spaces, such as the output of `openssl rand -hex 16`"};
 
 // The settings of a gateway. VisitFields names the keys of its configuration file.
 struct GatewayOptions {
@@ -26,6 +33,12 @@ struct GatewayOptions {
   uint32_t max_playbacks_per_url = 16;
   // Each thread serves HTTP and receives the units of a share of the playbacks.
   uint32_t worker_threads = 4;
+  // If there are any, the routes of a CDN require one of them, so that its viewers cannot bypass it.
+  std::vector<std::string> cdn_secrets;
+  // An edge serves a revoked playback for at most this time.
+  uint32_t cdn_authorization_s = 10;
+  // Up to this share of the gateway, CDN playbacks reserve their bitrates even if they cause no cache miss.
+  double cdn_origin_share = kDefaultOriginShare;
 
   void VisitFields(auto&& visit) {
     visit("name", name);
@@ -38,6 +51,9 @@ struct GatewayOptions {
     visit("cache_mib", cache_mib);
     visit("max_playbacks_per_url", max_playbacks_per_url);
     visit("worker_threads", worker_threads, 1, 64);
+    visit("cdn_secrets", cdn_secrets, kSecretSyntax);
+    visit("cdn_authorization_s", cdn_authorization_s, 3, 60);
+    visit("cdn_origin_share", cdn_origin_share, 0.01, 1.0);
   }
 };
 

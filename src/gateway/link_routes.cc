@@ -18,11 +18,10 @@ bool HasHiddenStart(const Presentation& presentation) {
 
 constexpr uint32_t kTitlesPerPage = 200;
 
-// Relative to a link's directory, so that it also holds behind a proxy that adds a path prefix.
-std::string FormatPlaybackUrl(const KeyRing& keys, const StartedPlayback& playback) {
+std::string SignPlayback(const KeyRing& keys, const StartedPlayback& playback) {
   proto::PlaybackClaims claims = playback.claims;
   AddSegmentIndexes(playback.files.presentation(), claims);
-  return fmt::format("../../playbacks/{}/", SignClaims(keys, claims));
+  return SignClaims(keys, claims);
 }
 
 Json DescribeTitle(const proto::TitleInfo& title) {
@@ -93,13 +92,14 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"long_gops", long_gops},
                     {"hidden_start_s", HasHiddenStart(started.files.presentation()) ? ToSeconds(kVideoPreRoll) : 0},
-                    {"url", FormatPlaybackUrl(shard.keys, started)},
+                    {"url", FormatPlaybackUrl(SignPlayback(shard.keys, started))},
                     {"gateways", shard.failover_urls}});
   };
+  const bool is_direct = delivery == "direct" && !link.is_cdn();
   shard.starter.StartPlayback(std::move(link), *stream_id,
                               {.is_aborted = call.GetAbortFlag(),
                                .replaces_revoked_stream = *replaces_revoked_stream,
-                               .is_direct = delivery == "direct",
+                               .is_direct = is_direct,
                                .allows_stale_position = *allows_stale_position},
                               call.ContinueWith(describe_playback));
 }
@@ -112,9 +112,11 @@ void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const P
     });
   }
   const auto send_manifest = [&shard, call, file_name](const StartedPlayback& started) {
+    const std::string token = SignPlayback(shard.keys, started);
     call.ReplyFile(GetManifestType(file_name),
-                   started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)), std::nullopt,
-                   shard.gzip_cache);
+                   started.claims.link().is_cdn() ? started.files.GetCdnManifest(file_name, token)
+                                                  : started.files.GetManifest(file_name, FormatPlaybackUrl(token)),
+                   std::nullopt, shard.gzip_cache);
   };
   shard.starter.StartPlayback(link, StreamId{}, {call.GetAbortFlag(), /*is_for_manifest=*/true},
                               call.ContinueWith(send_manifest));

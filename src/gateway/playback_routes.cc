@@ -10,21 +10,20 @@ constexpr double kMaxPositionSeconds = 1e7;
 // A player's clock may run on beyond the last frame. A still later position is probably in milliseconds.
 constexpr double kMaxOverrunSeconds = 60;
 
-// A HEAD request must not open the playback, so it then states no length.
-void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims, Playback& playback,
-              std::string path) {
-  if (call.IsHeadRequest() && !playback.has_reservation()) {
-    return playback.InspectMedia(call.GetAbortFlag(), call.ContinueWith([=](PlaybackMedia* media) {
-      const Result<FilePlan> plan = media->files.PlanFile(path, claims);
-      plan ? call.Reply(plan->content_type, {}) : call.Fail(ForwardError(plan));
-    }));
-  }
+std::optional<Cmcd> ReadCmcd(const PlayerCall& call) {
+  return Cmcd::Parse(fmt::format("{},{},{},{}", call.GetParameter("CMCD"), call.GetHeader("cmcd-request"),
+                                 call.GetHeader("cmcd-status"), call.GetHeader("cmcd-session")));
+}
+
+void SendManifest(std::string_view name, Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims,
+                  Playback& playback) {
+  if (!claims.link().is_cdn() || (call.IsHeadRequest() && !playback.has_reservation()))
+    return SendFile(shard, call, claims, playback, std::string(name));
   playback.set_is_unused(false);
-  if (call.GetParameter("delivery") == "gateway") playback.ReserveFullRate();
-  playback.ReadFile(std::move(path), claims, call.GetAbortFlag(),
-                    call.ContinueWith([&shard, call](Playback::File file) {
-                      call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache);
-                    }));
+  playback.OpenMedia(call.GetAbortFlag(), call.ContinueWith([&shard, call, name](PlaybackMedia* media) {
+    call.ReplyFile(GetManifestType(name), media->files.GetCdnManifest(name, call.GetParameter("token")), std::nullopt,
+                   shard.gzip_cache);
+  }));
 }
 
 void SendSegmentMap(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& /*claims*/, Playback& playback) {
@@ -82,25 +81,48 @@ void ReportPosition(const PlayerCall& call, const proto::PlaybackClaims& claims,
 
 }  // namespace
 
-void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
-  const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
-    const auto authorize_call = [context, handler, is_download = method == "GET"](const PlayerCall& call) {
-      auto claims = VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
-      if (!claims) return call.Fail(ForwardError(claims));
-      const uint64_t link_id = claims->link().link_id();
-      // The answer to a report is short, and must not fail after the position is stored.
-      if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
-      context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
-        handler(shard, call, claims, shard.playbacks.GetPlayback(claims));
-      });
-    };
-    AddPlayerRoute(server, context.runtime, method, "/playbacks/{token}/" + std::string(path), authorize_call);
-  };
-  for (const std::string_view name : {kHlsFileName, kDashFileName}) {
-    add_route("GET", name, [name](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {
-      SendFile(shard, call, claims, playback, std::string(name));
-    });
+// A HEAD request must not open the playback, so it then states no length.
+void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims, Playback& playback,
+              std::string path) {
+  if (call.IsHeadRequest() && !playback.has_reservation()) {
+    return playback.InspectMedia(call.GetAbortFlag(), call.ContinueWith([=](PlaybackMedia* media) {
+      const Result<FilePlan> plan = media->files.PlanFile(path, claims);
+      plan ? call.Reply(plan->content_type, {}) : call.Fail(ForwardError(plan));
+    }));
   }
+  playback.set_is_unused(false);
+  if (call.GetParameter("delivery") == "gateway") playback.ReserveFullRate();
+  playback.ReadFile(std::move(path), claims, ReadCmcd(call), call.GetAbortFlag(),
+                    call.ContinueWith([&shard, call](Playback::File file) {
+                      call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache,
+                                     file.is_immutable);
+                    }));
+}
+
+void AddPlaybackRoute(HttpServer& server, RouteContext context, const std::string& method, const std::string& pattern,
+                      PlaybackHandler handler, AccessCheck check_access) {
+  const auto authorize_call = [context, handler = std::move(handler), check_access = std::move(check_access),
+                               is_download = method == "GET"](const PlayerCall& call) {
+    auto claims = VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
+    if (!claims) return call.Fail(ForwardError(claims));
+    if (const Result<> checked = check_access ? check_access(call, *claims) : Result<>(); !checked)
+      return call.Fail(ForwardError(checked));
+    const uint64_t link_id = claims->link().link_id();
+    // The answer to a report is short, and must not fail after the position is stored.
+    if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
+    context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
+      handler(shard, call, claims, shard.playbacks.GetPlayback(claims));
+    });
+  };
+  AddPlayerRoute(server, context.runtime, method, pattern, authorize_call);
+}
+
+void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
+  const auto add_route = [&](const std::string& method, std::string_view path, PlaybackHandler handler) {
+    AddPlaybackRoute(server, context, method, "/playbacks/{token}/" + std::string(path), std::move(handler));
+  };
+  for (const std::string_view name : {kHlsFileName, kDashFileName})
+    add_route("GET", name, std::bind_front(SendManifest, name));
   add_route("GET", fmt::format("tracks/{{track}}/{}", kSegmentMapFileName), SendSegmentMap);
   add_route("GET", "{rendition}/{track}/{file}",
             [](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {

@@ -37,6 +37,11 @@ PlayerCall::PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponde
 
 const std::string& PlayerCall::GetParameter(const std::string& name) const { return state_->request.parameters[name]; }
 
+std::string_view PlayerCall::GetHeader(std::string_view name) const {
+  const auto header = state_->request.headers.find(name);
+  return header == state_->request.headers.end() ? std::string_view() : header->second;
+}
+
 Result<Json> PlayerCall::ParseBody(const std::vector<std::string>& known_fields) const {
   constexpr size_t kMaxBodyLength = 4096;
   const std::string& body = state_->request.body;
@@ -59,9 +64,15 @@ void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts)
 }
 
 void PlayerCall::ReplyFile(std::string content_type, std::vector<Buffer> body_parts, std::optional<uint64_t> entity_tag,
-                           GzipCache& gzip_cache) const {
-  SendWithinBudget(MakeFileResponse(state_->request.headers, std::move(content_type), std::move(body_parts), entity_tag,
-                                    gzip_cache));
+                           GzipCache& gzip_cache, bool is_immutable) const {
+  HttpResponse response =
+      MakeFileResponse(state_->request.headers, std::move(content_type), std::move(body_parts), entity_tag, gzip_cache);
+  if (is_immutable && response.status < 400) response.headers["cache-control"] = "public, max-age=31536000, immutable";
+  SendWithinBudget(std::move(response));
+}
+
+void PlayerCall::ReplyEmpty(std::string cache_control) const {
+  SendResponse({.status = 204, .headers = {{"cache-control", std::move(cache_control)}}});
 }
 
 void PlayerCall::SendWithinBudget(HttpResponse response) const {
@@ -96,7 +107,7 @@ void PlayerCall::Fail(ApiError error) const {
 void PlayerCall::SendResponse(HttpResponse response) const {
   AllowOrigin(state_->request, response);
   response.headers["access-control-expose-headers"] = "content-range, etag, retry-after";
-  response.headers["cache-control"] = "no-store";  // A cached response would hide the player's progress.
+  response.headers.try_emplace("cache-control", "no-store");  // A cached response would hide the player's progress.
   response.headers["x-content-type-options"] = "nosniff";
   for (const Buffer& part : response.body_parts)
     state_->counters.sent_bytes.Increment(static_cast<double>(part.size()));

@@ -23,6 +23,8 @@ class PlayerCall {
 
   // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
   [[nodiscard]] const std::string& GetParameter(const std::string& name) const;
+  // `name` is in lower case. Returns an empty text if the header is absent.
+  [[nodiscard]] std::string_view GetHeader(std::string_view name) const;
   // See ParseJsonObject.
   [[nodiscard]] Result<Json> ParseBody(const std::vector<std::string>& known_fields) const;
   [[nodiscard]] bool IsHeadRequest() const;
@@ -33,9 +35,11 @@ class PlayerCall {
   // Makes a later Reply fail with kUnavailable if its body does not fit in `budget`.
   void ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const;
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
-  // See MakeFileResponse.
+  // See MakeFileResponse. Caches may store the file only if `is_immutable` is set.
   void ReplyFile(std::string content_type, std::vector<Buffer> body_parts, std::optional<uint64_t> entity_tag,
-                 GzipCache& gzip_cache) const;
+                 GzipCache& gzip_cache, bool is_immutable = false) const;
+  // Sends status 204.
+  void ReplyEmpty(std::string cache_control) const;
   void ReplyText(std::string content_type, std::string_view text) const;
   void ReplyJson(const Json& body) const;
   void Fail(ApiError error) const;

@@ -209,6 +209,12 @@ std::map<Duration, Duration> Presentation::ListLongGops() const {
   return gops;
 }
 
+TimescaleChange Presentation::GetTimescaleChange(TrackLocation location) const {
+  const RenditionMedia& media = GetMedia(location.rendition);
+  return TrackPackager(media.GetTrack(location.track), media.GetMovieTrack(location.track), ChooseVideoTimescale())
+      .timescale_change();
+}
+
 Duration Presentation::GetDuration() const {
   const Rendition& lowest = *renditions[FindLowestRendition()];
   Duration duration = std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;

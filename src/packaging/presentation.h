@@ -63,6 +63,8 @@ struct Presentation {
   [[nodiscard]] const RenditionMedia& GetMedia(RenditionIndex index) const { return *renditions[index]->media; }
   // Returns kCommonVideoTimescale if the renditions' own timescales differ, and otherwise 0, which keeps them.
   [[nodiscard]] uint32_t ChooseVideoTimescale() const;
+  // Returns the change from the track's stored times to those of its segments in the MPD.
+  [[nodiscard]] TimescaleChange GetTimescaleChange(TrackLocation location) const;
   [[nodiscard]] Duration GetDuration() const;
   [[nodiscard]] Duration GetMaxSegmentDuration() const;
   // Returns the end of each GOP, by its start, that has a segment without a keyframe at its start in any rendition. A

@@ -9,6 +9,7 @@ struct UrlCommand {
     AddTitleArgument(app, title, "The title's name; without it, --page opens the whole catalog");
     auto* dash = app.add_flag("--dash", is_dash, "A DASH manifest instead of an HLS playlist");
     app.add_flag("--page", is_page, "The web player instead of an HLS playlist")->excludes(dash);
+    app.add_flag("--cdn", is_cdn, "A URL whose media an HTTP cache may store for all viewers");
     app.add_option("--expires-in", expires_in_s, "The lifetime of the URL")
         ->type_name("SECONDS")
         ->check(MakeRangeValidator(1, 1e9));
@@ -25,6 +26,7 @@ struct UrlCommand {
 
     Json body = {{"account", account}, {"max_streams", max_streams}};
     body.update(title.empty() ? Json{{"all_titles", true}} : Json{{"title", title}});
+    if (is_cdn) body["cdn"] = true;
     if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
     const Json paths = session.CallApi({.method = "POST", .target = "/v1/urls", .body = body});
     const std::string url = JoinUrl(gateway, paths.at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));
@@ -37,6 +39,7 @@ struct UrlCommand {
   uint32_t max_streams = 0;
   bool is_dash = false;
   bool is_page = false;
+  bool is_cdn = false;
 };
 
 }  // namespace

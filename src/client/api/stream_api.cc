@@ -87,7 +87,9 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
                    {"allow_stale_position", adaptivity.allows_stale_position},
                    {"audio", adaptivity.audio},
                    {"is_adaptive", adaptivity.is_adaptive},
-                   {"delivery", adaptivity.is_direct ? "direct" : "push"},
+                   {"delivery", adaptivity.is_cdn      ? "cdn"
+                                : adaptivity.is_direct ? "direct"
+                                                       : "push"},
                    {"has_separate_audio", adaptivity.has_separate_audio},
                    {"needs_any_two_renditions", adaptivity.needs_any_two_renditions}},
           .attempt_timeout = kResumeAttemptTimeout};
@@ -118,6 +120,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_has_prefix_xor(request.has_prefix_xor);
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   if (request.adaptivity.is_direct) message.set_delivery(proto::Ticket::DIRECT);
+  if (request.adaptivity.is_cdn) message.set_delivery(proto::Ticket::CDN);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_,

@@ -8,8 +8,9 @@
 
 namespace stripecast {
 
-// SourceLayout::content_id and a unit.
-using UnitKey = std::pair<std::pair<TitleId, Checksum>, UnitIndex>;
+// SourceLayout::content_id, a unit, and whether it is for a CDN. Nodes send those last, so no other playback may wait
+// for their fetches.
+using UnitKey = std::tuple<std::pair<TitleId, Checksum>, UnitIndex, bool>;
 
 // What a reader does with a unit, which decides how long it is worth keeping.
 enum class UnitUse : uint8_t {

@@ -30,7 +30,7 @@ size_t UnitLoader::CountConnections() const {
 }
 
 Task<Buffer> UnitLoader::ReadUnit(Request request) {
-  const UnitKey key{request.layout->content_id, request.unit};
+  const UnitKey key{request.layout->content_id, request.unit, request.is_for_cdn};
   if (Buffer data = cache_.FindUnit(key, request.use, runtime_.loop.Now()); !data.empty()) co_return data;
   while (true) {
     bool has_fetched = false;

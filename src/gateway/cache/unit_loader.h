@@ -12,6 +12,7 @@ class UnitLoader {
     std::shared_ptr<const SourceLayout> layout;
     UnitIndex unit = 0;
     UnitUse use = UnitUse::kFinal;
+    bool is_for_cdn = false;
     FetchClaim claim;
     // Runs if the request starts a fetch, which otherwise costs the nodes nothing.
     std::function<void()> on_fetch = [] {};
@@ -29,8 +30,8 @@ class UnitLoader {
   [[nodiscard]] size_t CountConnections() const;
 
   // See UnitCache.
-  [[nodiscard]] bool HasUnit(const SourceLayout& layout, UnitIndex unit) const {
-    return cache_.HasUnit({layout.content_id, unit});
+  [[nodiscard]] bool HasUnit(const SourceLayout& layout, UnitIndex unit, bool is_for_cdn) const {
+    return cache_.HasUnit({layout.content_id, unit, is_for_cdn});
   }
   // The caller must check its StreamLease before it passes the unit on. A fetch continues if the task is destroyed.
   Task<Buffer> ReadUnit(Request request);

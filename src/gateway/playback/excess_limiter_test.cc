@@ -10,7 +10,8 @@ constexpr uint64_t kOneMbit = 125'000;
 
 TEST(ExcessLimiterTest, GreedyPlaybacksShareOnlyTheUnreservedRateEqually) {
   GatewayCapacity budget({.link_mbit = 100}, 0);
-  const auto reservation = budget.ReservePlayback(80'000'000, GatewayCapacity::Claimant::kNewPlayback).value();
+  const auto reservation =
+      budget.ReservePlayback(80e6, proto::Ticket::GATEWAY, GatewayCapacity::Claimant::kNewPlayback).value();
   std::array limiters{ExcessLimiter(budget, kStart), ExcessLimiter(budget, kStart)};
   std::array<int, 2> mbit_counts{};
   for (Duration elapsed{}; elapsed < 100s; elapsed += 1ms) {

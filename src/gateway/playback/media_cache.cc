@@ -28,7 +28,9 @@ struct MediaSource {
 
 MediaHandle MakeMedia(Presentation presentation, const std::vector<TrackName>& names, std::vector<SourceLayout> layouts,
                       RenditionIndex timing_index) {
-  auto media = std::make_shared<PlaybackMedia>(PresentationFiles(std::move(presentation)));
+  std::map<TrackName, std::pair<TitleId, Checksum>> content_ids;
+  for (size_t index = 0; index < names.size(); ++index) content_ids[names[index]] = layouts[index].content_id;
+  auto media = std::make_shared<PlaybackMedia>(PresentationFiles(std::move(presentation), content_ids));
   media->timing_index = timing_index;
   for (size_t index = 0; index < names.size(); ++index) {
     std::string().swap(layouts[index].manifest.media_description);  // The presentation has it.

@@ -4,7 +4,6 @@
 #include "base/task_completion.h"
 #include "gateway/playback/segment_index.h"
 #include "protocol/gateway_lease.h"
-#include "protocol/gateway_sizing.h"
 
 namespace stripecast {
 namespace {
@@ -22,25 +21,25 @@ constexpr Duration kMinHold = 2s;
 constexpr Duration kHoldStep = 8s;
 // See SegmentReader.
 constexpr Duration kMaxRequestGap = 4s;
+// The gateway does not see what a player behind a CDN has downloaded, and assumes this much unplayed media.
+constexpr Duration kAssumedCdnBuffer = 2min;
+// The segments that a player may have requested before another, and not yet have in its buffer.
+constexpr ptrdiff_t kMaxUnbufferedSegmentCount = 2;
 constexpr size_t kMaxRequestCount = 64;
 
 }  // namespace
-
-double GetGatewayShare(proto::Ticket::Delivery delivery) {
-  return delivery == proto::Ticket::DIRECT ? kDirectPlaybackShare : 1;
-}
 
 Playback::Playback(const PlaybackContext& context, proto::PlaybackClaims claims, Quota& url_quota,
                    uint32_t max_playbacks_per_url)
     : context_(context),
       loop_(context.runtime.loop),
       claims_(std::move(claims)),
-      gateway_share_(GetGatewayShare(ReadUnverifiedTicket(claims_.ticket()).value_or(proto::Ticket()).delivery())),
+      delivery_(ReadUnverifiedTicket(claims_.ticket()).value_or(proto::Ticket()).delivery()),
       url_quota_(url_quota),
       max_playbacks_per_url_(max_playbacks_per_url),
       waiter_(loop_),
       access_(context, claims_, waiter_),
-      reader_(context, access_, waiter_, gateway_share_),
+      reader_(context, access_, waiter_, delivery_),
       positions_(loop_, claims_.resume_epoch(), access_, waiter_),
       use_time_(loop_.Now()) {}
 
@@ -70,15 +69,20 @@ void Playback::OpenMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> done) 
              [this](RequestScope scope) { return Open(std::move(scope), {kOnce}); });
 }
 
+void Playback::AuthorizeEdge(Duration lifetime, AbortFlag is_aborted, Completion<PlaybackMedia*> done) {
+  RunRequest(std::move(is_aborted), std::move(done),
+             [this, lifetime](RequestScope scope) { return RunAuthorization(std::move(scope), lifetime); });
+}
+
 void Playback::InspectMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> done) {
   RunRequest(std::move(is_aborted), std::move(done),
              [this](RequestScope scope) { return AcquireMedia(std::move(scope), &StreamAccess::Identify, {kNever}); });
 }
 
-void Playback::ReadFile(std::string path, const proto::PlaybackClaims& token, AbortFlag is_aborted,
-                        Completion<File> done) {
+void Playback::ReadFile(std::string path, const proto::PlaybackClaims& token, std::optional<Cmcd> cmcd,
+                        AbortFlag is_aborted, Completion<File> done) {
   RunRequest(std::move(is_aborted), std::move(done),
-             [&](RequestScope scope) { return RunRead(std::move(scope), std::move(path), token); });
+             [&](RequestScope scope) { return RunRead(std::move(scope), std::move(path), token, cmcd); });
 }
 
 void Playback::ReportPosition(const PlayerReport& report, Completion<> done) {
@@ -130,7 +134,19 @@ Task<PlaybackMedia*> Playback::RunStart(RequestScope scope) {
   }
 }
 
-Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token) {
+Task<PlaybackMedia*> Playback::RunAuthorization(RequestScope scope, Duration lifetime) {
+  const StreamAccess::Need need{kWithRetry};
+  const Result<PlaybackMedia*> media = co_await Open(std::move(scope), need);
+  if (!media) co_return media;
+  media_end_time_ = loop_.Now() + lifetime + kAssumedCdnBuffer;
+  download_end_time_ = loop_.Now() + lifetime + kMaxSegmentDuration;
+  RenewHold();
+  StoreDownloadState(/*has_finished=*/false);
+  co_return media;
+}
+
+Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token,
+                                       std::optional<Cmcd> cmcd) {
   StreamAccess::Need need{kWithRetry};
   for (Result<PlaybackMedia*> opened = co_await Open(scope, need);;
        opened = co_await AcquireMedia(scope, &StreamAccess::Authorize, need)) {
@@ -140,10 +156,15 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
       co_return ForwardError(checked);
     Result<FilePlan> plan = media->files.PlanFile(path, token);
     if (!plan) co_return ForwardError(plan);
-    File file{plan->content_type, std::move(plan->body)};
+    File file{plan->content_type, std::move(plan->body), std::nullopt, plan->is_immutable};
     if (!plan->units) co_return file;
 
-    if (plan->is_video) experience_->RecordVideoRequest(plan->rendition->timeline.GetStartTime(plan->first_unit));
+    const bool is_cdn = delivery_ == proto::Ticket::CDN;
+    if (is_cdn && plan->rendition != nullptr && !plan->is_immutable)
+      co_return MakeError(ErrorCode::kNotFound, "the playback is for a CDN; use the URLs that its manifests list");
+    // A CDN's cache misses say nothing about its player's progress.
+    const bool shows_progress = plan->is_video && !is_cdn;
+    if (shows_progress) RecordVideoRequest(scope, *plan, cmcd);
     Result<BufferList> units = co_await reader_.ReadUnits(scope, *media, *plan, GetBitrate());
     need.restart = kNever;
     if (!units &&
@@ -158,13 +179,10 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     // The stream may have been revoked meanwhile, and a cache hit has asked no node.
     const Result<> authorized = co_await access_.Authorize(scope, need);
     if (!authorized) co_return ForwardError(authorized);
-    if (plan->is_video) {
+    if (shows_progress) {
       const Timeline& timeline = plan->rendition->timeline;
       RecordSegment(timeline.GetStartTime(plan->first_unit), timeline.GetEndTime(plan->units->last));
-      // Only max_streams depends on it.
-      if (!claims_.link().account().empty())
-        positions_.StoreDownloadState(plan->units->last >=
-                                      plan->rendition->tracks[kVideoTrack].segments.back().last_unit);
+      StoreDownloadState(plan->units->last >= plan->rendition->tracks[kVideoTrack].segments.back().last_unit);
     }
     file.body = std::move(*units);
     if (plan->rendition != nullptr) {  // Within a title version, the bytes of a track and a unit never change.
@@ -226,19 +244,19 @@ Result<> Playback::ReserveUrl() {
 
 Result<> Playback::ReserveCapacity() {
   if (reservation_.capacity) return {};
-  auto capacity = context_.capacity.ReservePlayback(static_cast<uint64_t>(gateway_share_ * GetBitrate()),
-                                                    GatewayCapacity::Claimant::kAdmittedPlayback);
+  auto capacity =
+      context_.capacity.ReservePlayback(GetBitrate(), delivery_, GatewayCapacity::Claimant::kAdmittedPlayback);
   if (!capacity) return ForwardError(capacity);
   reservation_.capacity = std::move(*capacity);
   return {};
 }
 
 void Playback::ReserveFullRate() {
-  if (gateway_share_ == 1) return;
-  auto capacity = context_.capacity.ReservePlayback(claims_.reserved_bits_per_second(),
+  if (delivery_ != proto::Ticket::DIRECT) return;
+  auto capacity = context_.capacity.ReservePlayback(GetBitrate(), proto::Ticket::GATEWAY,
                                                     GatewayCapacity::Claimant::kAdmittedPlayback);
   if (!capacity) return;
-  gateway_share_ = 1;
+  delivery_ = proto::Ticket::GATEWAY;
   reader_.UseFullRate();
   if (reservation_.capacity) reservation_.capacity = std::move(*capacity);
 }
@@ -255,6 +273,20 @@ void Playback::RecordRequest() {
   if (hold_end_time_ <= loop_.Now()) access_.HoldStream(hold_end_time_ = loop_.Now() + kMinHold);
 }
 
+void Playback::RecordVideoRequest(const RequestScope& scope, const FilePlan& plan, const std::optional<Cmcd>& cmcd) {
+  const Timeline& timeline = plan.rendition->timeline;
+  // The player may have sent later requests since it gave this one up.
+  if (cmcd && *scope.is_aborted) return;
+  experience_->RecordVideoRequest(timeline.GetStartTime(plan.first_unit), timeline.GetEndTime(plan.units->last), cmcd);
+  if (!cmcd || !cmcd->buffer_length) return;
+  const std::vector<Segment>& segments = plan.rendition->tracks[kVideoTrack].segments;
+  const auto segment = std::ranges::lower_bound(segments, plan.first_unit, {}, &Segment::last_unit);
+  const UnitIndex unit = std::ranges::prev(segment, kMaxUnbufferedSegmentCount, segments.begin())->first_unit;
+  positions_.StoreEstimate(
+      plan.rendition->ConvertToPresentationTime(timeline.GetStartTime(unit)) - *cmcd->buffer_length, scope.start_time,
+      access_.media()->GetTimingRendition());
+}
+
 void Playback::RecordSegment(Duration start_time, Duration end_time) {
   const TimePoint now = loop_.Now();
   experience_->RecordVideoResponse(end_time);
@@ -269,6 +301,11 @@ void Playback::RecordSegment(Duration start_time, Duration end_time) {
   media_end_time_ = std::max(*media_end_time_, now) + std::max<Duration>(end_time - served_end_time_, 0s);
   served_end_time_ = std::max(served_end_time_, end_time);
   RenewHold();
+}
+
+void Playback::StoreDownloadState(bool has_finished) {
+  // Only max_streams depends on it.
+  if (!claims_.link().account().empty()) positions_.StoreDownloadState(has_finished);
 }
 
 TimePoint Playback::GetExpiryTime() const {
@@ -302,6 +339,7 @@ bool Playback::Update() {
   if (lease && has_reservation()) {
     RenewHold();
     access_.RefreshTicket();
+    if (loop_.Now() >= download_end_time_) StoreDownloadState(/*has_finished=*/true);
   }
   if (experience_) experience_->ExportMetrics();
   // The state of a playback that another gateway serves is kept for a while, since its requests may alternate.

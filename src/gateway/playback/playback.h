@@ -23,6 +23,7 @@ class Playback {
     const char* content_type = "";
     BufferList body;
     std::optional<uint64_t> entity_tag;  // Of a media segment; the same at every gateway.
+    bool is_immutable = false;           // See FilePlan.
   };
 
   // `context` and `url_quota` must outlive the playback.
@@ -47,10 +48,13 @@ class Playback {
              Completion<PlaybackMedia*> done);
   // Admits the stream again if needed. The result is valid until the end of `done`.
   void OpenMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> done);
-  // The same without reserving anything. It does not permit passing media on.
+  // The same for the edge of a CDN, which will serve the player for `lifetime` without telling the gateway.
+  void AuthorizeEdge(Duration lifetime, AbortFlag is_aborted, Completion<PlaybackMedia*> done);
+  // OpenMedia without reserving anything. It does not permit passing media on.
   void InspectMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> done);
   // `path` is relative to the playback's URL, and `token` has that URL's claims.
-  void ReadFile(std::string path, const proto::PlaybackClaims& token, AbortFlag is_aborted, Completion<File> done);
+  void ReadFile(std::string path, const proto::PlaybackClaims& token, std::optional<Cmcd> cmcd, AbortFlag is_aborted,
+                Completion<File> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk. A report that
   // arrives after a later one stands for that one, or fails with kAlreadyExists if it would open the playback.
   void ReportPosition(const PlayerReport& report, Completion<> done);
@@ -69,7 +73,8 @@ class Playback {
   template <typename T>
   void RunRequest(AbortFlag is_aborted, Completion<T> done, auto make_task);
   Task<PlaybackMedia*> RunStart(RequestScope scope);
-  Task<File> RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token);
+  Task<PlaybackMedia*> RunAuthorization(RequestScope scope, Duration lifetime);
+  Task<File> RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token, std::optional<Cmcd> cmcd);
   Task<> RunReport(RequestScope scope, PlayerReport report);
   // Succeeds while `acquire`, which is StreamAccess::Authorize or Identify, holds.
   Task<PlaybackMedia*> AcquireMedia(RequestScope scope, decltype(&StreamAccess::Authorize) acquire,
@@ -80,7 +85,9 @@ class Playback {
   Result<> ReserveUrl();
   Result<> ReserveCapacity();
   void RecordRequest();
+  void RecordVideoRequest(const RequestScope& scope, const FilePlan& plan, const std::optional<Cmcd>& cmcd);
   void RecordSegment(Duration start_time, Duration end_time);
+  void StoreDownloadState(bool has_finished);
   // Returns when the player counts as gone.
   [[nodiscard]] TimePoint GetExpiryTime() const;
   void RenewHold();
@@ -90,7 +97,7 @@ class Playback {
   const PlaybackContext& context_;
   EventLoop& loop_;
   proto::PlaybackClaims claims_;
-  double gateway_share_;
+  proto::Ticket::Delivery delivery_;  // As this gateway reserves for it.
   Quota& url_quota_;
   uint32_t max_playbacks_per_url_;
   GatewayReservation reservation_;  // It may lack `capacity` while the playback has served only reports.
@@ -103,11 +110,10 @@ class Playback {
   TimePoint hold_end_time_;
   std::optional<TimePoint> media_end_time_;  // When the video that the player has fetched would have played.
   Duration served_end_time_{};               // The media time at which that video ends.
+  // Without another authorization by then, a player behind a CDN has stopped downloading.
+  TimePoint download_end_time_ = TimePoint::max();
   bool is_unused_ = false;
   TaskGroup requests_;
 };
-
-// Returns the share of its bitrate that a playback reserves at a gateway.
-double GetGatewayShare(proto::Ticket::Delivery delivery);
 
 }  // namespace stripecast

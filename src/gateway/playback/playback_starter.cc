@@ -119,10 +119,9 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
     const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? audio->first : 0;
     start.claims.set_renditions(renditions);
     start.claims.set_reserved_bits_per_second(static_cast<uint64_t>(ladder.begin()->first + audio_rate));
-    const auto bits_per_second =
-        static_cast<uint64_t>(GetGatewayShare(delivery) * (ladder.begin()->first + audio_rate));
-    auto reservation = table_.ReserveGateway(start.claims.link().link_id(), bits_per_second, claimant,
-                                             /*is_last_attempt=*/ladder.size() == 1);
+    auto reservation =
+        table_.ReserveGateway(start.claims.link().link_id(), ladder.begin()->first + audio_rate, delivery, claimant,
+                              /*is_last_attempt=*/ladder.size() == 1);
     if (reservation) {
       start.reservation = std::move(*reservation);
       return ladder.begin()->second;
@@ -139,12 +138,13 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
   for (const proto::RenditionInfo& rendition : start->title.renditions()) {
     ladder.emplace(GetReservedBitrate(start->title, rendition), ladder.size());
   }
+  start->adaptivity.is_cdn = start->claims.link().is_cdn();
+  const proto::Ticket::Delivery delivery = start->adaptivity.is_cdn   ? proto::Ticket::CDN
+                                           : start->options.is_direct ? proto::Ticket::DIRECT
+                                                                      : proto::Ticket::GATEWAY;
   // OpenPlayback reserves the renditions of a deleted title.
   const Retryable<RenditionIndex> rendition =
-      start->title_error
-          ? 0
-          : ReserveLadder(*start, std::move(ladder),
-                          start->options.is_direct ? proto::Ticket::DIRECT : proto::Ticket::GATEWAY, claimant);
+      start->title_error ? 0 : ReserveLadder(*start, std::move(ladder), delivery, claimant);
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
   start->claimant = claimant;

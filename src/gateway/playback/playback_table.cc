@@ -37,11 +37,12 @@ Playback& PlaybackTable::GetPlayback(const proto::PlaybackClaims& claims) {
       .first->second;
 }
 
-Result<GatewayReservation> PlaybackTable::ReserveGateway(uint64_t link_id, uint64_t bits_per_second,
+Result<GatewayReservation> PlaybackTable::ReserveGateway(uint64_t link_id, double bits_per_second,
+                                                         proto::Ticket::Delivery delivery,
                                                          GatewayCapacity::Claimant claimant, bool is_last_attempt) {
   Quota::Reservation url = url_quota_.TryReserve(1, max_playbacks_per_url_, link_id);
   if (!url) return MakeUrlLimitError(max_playbacks_per_url_);
-  auto capacity = context_.capacity.ReservePlayback(bits_per_second, claimant);
+  auto capacity = context_.capacity.ReservePlayback(bits_per_second, delivery, claimant);
   if (!capacity && is_last_attempt) GetLinkRefusalCounter(context_.runtime.metrics).Increment();
   if (!capacity) return ForwardError(capacity);
   return GatewayReservation{std::move(url), std::move(*capacity)};

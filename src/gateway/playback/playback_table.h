@@ -17,8 +17,8 @@ class PlaybackTable {
   void UpdateKeys(const KeyRing& keys);
   // Returns the playback, which another gateway may have served until now.
   Playback& GetPlayback(const proto::PlaybackClaims& claims);
-  // Reserves one playback of the link, and `bits_per_second`. Only a failure of the last attempt counts as a refusal.
-  Result<GatewayReservation> ReserveGateway(uint64_t link_id, uint64_t bits_per_second,
+  // Reserves one playback of the link, and its bitrate. Only a failure of the last attempt counts as a refusal.
+  Result<GatewayReservation> ReserveGateway(uint64_t link_id, double bits_per_second, proto::Ticket::Delivery delivery,
                                             GatewayCapacity::Claimant claimant, bool is_last_attempt);
   // Returns an open playback of `link` that no player has used yet, or null.
   Playback* FindUnusedPlayback(const proto::LinkClaims& link);

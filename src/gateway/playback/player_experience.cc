@@ -30,14 +30,20 @@ void PlayerExperience::RecordState(ViewingState state, Duration position) {
     reported_advance_ += std::max<Duration>(position - position_, 0s);
   }
   has_reports_ = true;
+  cmcd_model_.reset();
   contact_time_ = loop_.Now();
   state_ = state;
   position_ = position;
   recorder_.SetState(state_, position_, loop_.Now());
 }
 
-void PlayerExperience::RecordVideoRequest(Duration start_time) {
+void PlayerExperience::RecordVideoRequest(Duration start_time, Duration end_time, const std::optional<Cmcd>& cmcd) {
   if (has_reports_) return;
+  if (cmcd && !cmcd_model_) cmcd_model_.emplace(recorder_, state_, update_time_);
+  if (cmcd_model_) {
+    model_advance_ += cmcd_model_->RecordRequest(cmcd.value_or(Cmcd()), start_time, end_time, loop_.Now());
+    return;
+  }
   AdvanceModel();
   contact_time_ = loop_.Now();
   if (!request_time_) request_time_ = loop_.Now();
@@ -51,6 +57,7 @@ void PlayerExperience::RecordVideoRequest(Duration start_time) {
 
 void PlayerExperience::RecordVideoResponse(Duration end_time) {
   if (has_reports_) return;
+  if (cmcd_model_) return cmcd_model_->RecordResponse(loop_.Now());
   AdvanceModel();
   request_time_.reset();
   served_end_ = std::max(served_end_, end_time);
@@ -60,6 +67,7 @@ void PlayerExperience::RecordVideoResponse(Duration end_time) {
 
 void PlayerExperience::AdvanceModel() {
   const TimePoint now = loop_.Now();
+  if (cmcd_model_) return cmcd_model_->Advance(now);
   const Duration elapsed = now - std::exchange(update_time_, now);
   if (!has_reports_) {
     // A client that has fetched only playlists is not waiting for video.

@@ -4,6 +4,7 @@
 
 #include "auth/url_claims.pb.h"
 #include "client/viewer/experience_recorder.h"
+#include "gateway/playback/cmcd_model.h"
 #include "io/runtime.h"
 #include "protocol/experience.h"
 
@@ -11,15 +12,16 @@ namespace stripecast {
 
 // Exports the stalls and waits of one player, and logs its record at the end.
 //
-// A player that reports its state is believed. For any other, the state is that of a model player that plays the served
-// video in real time: it stalls when that runs out while a request is overdue. Not thread-safe.
+// A player that reports its state is believed, and so is one with CMCD. For any other, the state is that of a model
+// player that plays the served video in real time: it stalls when that runs out while a request is overdue. Not
+// thread-safe.
 class PlayerExperience {
  public:
   // `claims` must outlive the object.
   PlayerExperience(Runtime runtime, const proto::PlaybackClaims& claims);
 
   void RecordState(ViewingState state, Duration position);
-  void RecordVideoRequest(Duration start_time);
+  void RecordVideoRequest(Duration start_time, Duration end_time, const std::optional<Cmcd>& cmcd);
   void RecordVideoResponse(Duration end_time);
   // Call about once a second.
   void ExportMetrics();
@@ -41,7 +43,8 @@ class PlayerExperience {
   // How far the reported playhead has advanced outside seeks. It limits the watched time, which otherwise includes the
   // delay until a wait is reported.
   Duration reported_advance_{};
-  TimePoint contact_time_;  // Of the last report or video request.
+  TimePoint contact_time_;               // Of the last report or video request.
+  std::optional<CmcdModel> cmcd_model_;  // It replaces the model below, until the first report.
 
   // The model.
   TimePoint update_time_;

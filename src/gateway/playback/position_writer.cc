@@ -69,6 +69,24 @@ void PositionWriter::StoreDownloadState(bool has_finished) {
   access_.lease()->SendPosition(std::move(position), /*is_durable=*/false);
 }
 
+void PositionWriter::StoreEstimate(Duration presentation_time, TimePoint time, const Rendition& rendition) {
+  if (GetPlayerState() || time < estimate_time_) return;
+  estimate_time_ = time;
+  const UnitIndex unit =
+      rendition.timeline.FindUnit(rendition.ConvertToMediaTime(std::max<Duration>(presentation_time, 0s)));
+  const std::optional<UnitIndex> previous_unit = std::exchange(estimated_unit_, unit);
+  if (previous_unit == unit) return;
+  proto::PlayerPosition position;
+  position.set_playback_epoch(std::max(playback_epoch_, access_.lease()->stored_version().epoch));
+  position.set_position_us(rendition.timeline.GetStartTime(unit).count());
+  position.set_has_estimate(true);
+  position.set_download_sequence((loop_.GetWallTime() - (loop_.Now() - time)).time_since_epoch() / 1us);
+  position.set_has_finished_download(has_finished_download_.value_or(false));
+  // Only a lost step back could leave a position that is too late.
+  access_.lease()->SendPosition(std::move(position), /*is_durable=*/!previous_unit || unit < *previous_unit,
+                                /*spare_time=*/kSyncDelay);
+}
+
 Task<bool> PositionWriter::AwaitQuorum(RequestScope scope, uint64_t position_id) {
   const std::shared_ptr<StreamLease> lease = access_.lease();
   // The nodes may have moved, which the caller finds out when it gets a lease again.

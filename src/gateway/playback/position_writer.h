@@ -31,10 +31,13 @@ class PositionWriter {
   Task<bool> StoreUse(RequestScope scope);
   // Stores whether a player without reports has just fetched the last video segment.
   void StoreDownloadState(bool has_finished);
+  // Stores a lower bound of the position that a player without reports had at `time`.
+  void StoreEstimate(Duration presentation_time, TimePoint time, const Rendition& rendition);
   // Makes the next report wait for a quorum, because another gateway may have stored one.
   void ForgetProgress() {
     progress_ = {};
     has_finished_download_.reset();
+    estimated_unit_.reset();
   }
 
  private:
@@ -49,6 +52,8 @@ class PositionWriter {
   UnitIndex sent_unit_ = 0;
   ProgressDetector progress_;
   std::optional<bool> has_finished_download_;
+  std::optional<UnitIndex> estimated_unit_;
+  TimePoint estimate_time_;
 };
 
 }  // namespace stripecast

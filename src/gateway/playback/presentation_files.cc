@@ -1,5 +1,7 @@
 #include "gateway/playback/presentation_files.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "auth/signed_url.h"
@@ -10,8 +12,8 @@
 namespace stripecast {
 namespace {
 
-// Stands for the base URL in a cached manifest, which has no other control character but line breaks.
-constexpr std::string_view kBaseUrlPlaceholder = "\x01";
+// Stands for the base URL or the token in a cached manifest, which has no other control character but line breaks.
+constexpr std::string_view kPlaceholder = "\x01";
 
 // Without a checksum, equal sizes show equal content only in a codec whose frame sizes depend on the content.
 bool IsIdentifiable(const proto::MediaTrack& track) {
@@ -19,10 +21,39 @@ bool IsIdentifiable(const proto::MediaTrack& track) {
   return track.sample_checksum() != 0 || std::ranges::count(kVariableSizeCodecs, track.codec_name()) > 0;
 }
 
+BufferList FillTemplate(const Buffer& file, std::string_view text) {
+  const Buffer value = Buffer::CopyFrom(AsBytes(text));
+  BufferList parts;
+  for (size_t offset = 0; offset <= file.size();) {
+    const size_t end = std::min(AsText(file.span()).find(kPlaceholder, offset), file.size());
+    if (offset > 0) parts.push_back(value);
+    parts.push_back(file.Slice(offset, end - offset));
+    offset = end + kPlaceholder.size();
+  }
+  return parts;
+}
+
 }  // namespace
 
-PresentationFiles::PresentationFiles(Presentation presentation)
-    : presentation_(std::move(presentation)), subtitles_(presentation_.ListSubtitles()) {}
+std::string FormatPlaybackUrl(std::string_view token) { return fmt::format("../../playbacks/{}/", token); }
+
+PresentationFiles::PresentationFiles(Presentation presentation,
+                                     const std::map<TrackName, std::pair<TitleId, Checksum>>& content_ids)
+    : presentation_(std::move(presentation)), subtitles_(presentation_.ListSubtitles()) {
+  std::vector<TrackLocation> locations = presentation_.ListAudioTracks();
+  for (const RenditionIndex index : presentation_.ListRenditions()) locations.push_back({index, kVideoTrack});
+  for (const TrackLocation location : locations) {
+    const Rendition& rendition = *presentation_.renditions[location.rendition];
+    const TrackName name = presentation_.GetTrackName(location);
+    const auto& [title, manifest_checksum] =
+        content_ids.at(rendition.track_id ? name : TrackName(RenditionName{location.rendition}));
+    // The manifest has the checksum of every unit, the name has the packaging version, and `segment_checksum` changes
+    // if a release gives a segment's name to other units.
+    const std::string content =
+        fmt::format("{}/{}/{}", manifest_checksum, FormatTrackName(name), rendition.segment_checksum);
+    cdn_tracks_[fmt::format("{}{:016x}", FormatId(title), ComputeChecksum(AsBytes(content)))] = location;
+  }
+}
 
 bool PresentationFiles::HasSameAudio(TrackLocation audio, RenditionIndex rendition) {
   const auto [entry, is_new] = has_same_audio_.try_emplace({audio.rendition, audio.track, rendition});
@@ -52,19 +83,27 @@ bool PresentationFiles::HasAudioAboveLowestRendition() const {
                              [lowest](TrackLocation audio) { return audio.rendition != lowest; });
 }
 
-BufferList PresentationFiles::GetManifest(std::string_view file_name, std::string_view base_url) {
-  const Buffer file = GetFile(std::string(file_name), [&] {
-    return (file_name == kHlsFileName ? WriteMasterPlaylist : WriteDashManifest)(presentation_, kBaseUrlPlaceholder);
+Buffer PresentationFiles::GetManifestTemplate(std::string_view file_name) {
+  return GetFile(std::string(file_name), [&] {
+    return (file_name == kHlsFileName ? WriteMasterPlaylist : WriteDashManifest)(presentation_, kPlaceholder);
   });
-  const Buffer url = Buffer::CopyFrom(AsBytes(base_url));
-  BufferList parts;
-  for (size_t offset = 0; offset <= file.size();) {
-    const size_t end = std::min(AsText(file.span()).find(kBaseUrlPlaceholder, offset), file.size());
-    if (offset > 0) parts.push_back(url);
-    parts.push_back(file.Slice(offset, end - offset));
-    offset = end + kBaseUrlPlaceholder.size();
-  }
-  return parts;
+}
+
+BufferList PresentationFiles::GetManifest(std::string_view file_name, std::string_view base_url) {
+  return FillTemplate(GetManifestTemplate(file_name), base_url);
+}
+
+BufferList PresentationFiles::GetCdnManifest(std::string_view file_name, std::string_view token) {
+  const auto write_template = [&] {
+    // The longest match wins, so subtitles stay in the playback's directory.
+    std::map<std::string, std::string> replacements{{std::string(kPlaceholder), FormatPlaybackUrl(kPlaceholder)}};
+    for (const auto& [id, location] : cdn_tracks_) {
+      replacements[fmt::format("{}{}", kPlaceholder, presentation_.GetTrackDirectory(location))] =
+          fmt::format("../../cdn/{}/{}/", kPlaceholder, id);
+    }
+    return absl::StrReplaceAll(std::string(AsText(GetManifestTemplate(file_name).span())), replacements);
+  };
+  return FillTemplate(GetFile(fmt::format("cdn/{}", file_name), write_template), token);
 }
 
 Buffer PresentationFiles::GetMediaPlaylist(TrackLocation location, SegmentNaming naming) {

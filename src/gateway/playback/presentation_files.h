@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "base/checksum.h"
+#include "base/ids.h"
 #include "packaging/hls/hls_playlist.h"
 #include "packaging/presentation.h"
 
@@ -24,6 +26,7 @@ struct FilePlan {
   const char* content_type = "";
   BufferList body;                   // The file, unless `units` is set.
   std::optional<SourceUnits> units;  // The input of PresentationFiles::AssembleFile.
+  bool is_immutable = false;         // Its path names its content in every playback, so a CDN may store it.
 
   // The remaining fields are set only for a media segment.
   const Rendition* rendition = nullptr;  // Has the timeline of `units`.
@@ -34,16 +37,20 @@ struct FilePlan {
   std::vector<RenditionIndex> equivalent_renditions;
 };
 
+// Relative to a link's or a playback's directory, so that it also holds behind a proxy that adds a path prefix.
+std::string FormatPlaybackUrl(std::string_view token);
+
 // A presentation and its files other than media segments. Each file is written once, for all playbacks that share the
 // object, because that takes time in proportion to the title's length. Not thread-safe.
 class PresentationFiles {
  public:
-  explicit PresentationFiles(Presentation presentation);
+  // `content_ids` has SourceLayout::content_id for each value of SourceUnits::source.
+  PresentationFiles(Presentation presentation, const std::map<TrackName, std::pair<TitleId, Checksum>>& content_ids);
 
   [[nodiscard]] const Presentation& presentation() const { return presentation_; }
 
   // `path` is relative to the playback's directory; see docs/players.md. `token` defines the paths that name a track
-  // by number. Fails with kNotFound.
+  // by number. A path of two segments is relative to the playback's directory under /cdn/. Fails with kNotFound.
   Result<FilePlan> PlanFile(std::string_view path, const proto::PlaybackClaims& token);
   // `units` are those of `plan.units`. The units of a stored video or audio track are neither parsed nor copied.
   Result<BufferList> AssembleFile(const FilePlan& plan, BufferList units);
@@ -58,19 +65,26 @@ class PresentationFiles {
 
   // `file_name` is kHlsFileName or kDashFileName. `base_url` leads from the file's URL to the playback's directory.
   BufferList GetManifest(std::string_view file_name, std::string_view base_url);
+  // The same for a CDN playback with `token`, in a link's or a playback's directory.
+  BufferList GetCdnManifest(std::string_view file_name, std::string_view token);
+  // Returns whether those manifests list a directory with the name `id`.
+  [[nodiscard]] bool HasCdnTrack(std::string_view id) const { return cdn_tracks_.contains(id); }
 
  private:
   std::optional<FilePlan> PlanTrackFile(const TrackName& name, std::string_view file_name, SegmentNaming naming);
+  std::optional<FilePlan> PlanCdnFile(std::string_view id, std::string_view file_name);
   std::optional<FilePlan> PlanSubtitleFile(size_t index, std::string_view file_name);
   FilePlan PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit, UnitIndex last_unit);
   // Returns whether the units of `rendition` have the same fragments as `audio`, under the same track index.
   bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);
+  Buffer GetManifestTemplate(std::string_view file_name);
   Buffer GetMediaPlaylist(TrackLocation location, SegmentNaming naming);
   Buffer GetSubtitleCues(uint32_t track);
   Buffer GetFile(const std::string& key, const std::function<std::string()>& write_file);
 
   Presentation presentation_;
   std::vector<const proto::SubtitleTrack*> subtitles_;
+  std::map<std::string, TrackLocation, std::less<>> cdn_tracks_;
   std::map<std::tuple<RenditionIndex, TrackIndex, RenditionIndex>, bool> has_same_audio_;
   std::map<TrackName, std::vector<Segment>> converted_segments_;  // For PackagingVersion::kCommonTimescale.
   std::map<std::string, Buffer> files_;

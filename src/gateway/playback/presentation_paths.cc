@@ -42,7 +42,7 @@ std::optional<Segment> FindSegment(std::string_view stem, SegmentNaming naming, 
                                    std::span<const Segment> segments) {
   if (naming == SegmentNaming::kNumber)
     return ParseCanonicalNumber(stem, segments.size() - 1).transform([&](size_t index) { return segments[index]; });
-  if (stem.contains('-')) return ParseUnitRange(stem, timeline, segments);
+  if (naming == SegmentNaming::kUnitRange && stem.contains('-')) return ParseUnitRange(stem, timeline, segments);
   const auto ticks = stem.starts_with('t') ? ParseCanonicalNumber(stem.substr(1), INT64_MAX) : std::nullopt;
   if (!ticks) return std::nullopt;
   const auto segment = std::ranges::lower_bound(segments, static_cast<int64_t>(*ticks), {}, &Segment::start_ticks);
@@ -94,7 +94,9 @@ Result<FilePlan> PresentationFiles::PlanFile(std::string_view path, const proto:
   if (path == kDashFileName) return FilePlan{"application/dash+xml", GetManifest(path, "")};
   const std::vector<std::string> parts = absl::StrSplit(absl::string_view(path.data(), path.size()), '/');
   std::optional<FilePlan> plan;
-  if (parts.size() == 3 && parts[0] == "subtitles") {
+  if (parts.size() == 2) {
+    plan = PlanCdnFile(parts[0], parts[1]);
+  } else if (parts.size() == 3 && parts[0] == "subtitles") {
     plan = PlanSubtitleFile(ResolveSubtitleTrack(presentation_, parts[1], token), parts[2]);
   } else if (parts.size() == 3 && parts[0] == "tracks") {
     const TrackName name = ParseTrackName(parts[1]).value_or(RenditionName());
@@ -129,6 +131,15 @@ std::optional<FilePlan> PresentationFiles::PlanTrackFile(const TrackName& name, 
   return FindSegment(file_name, naming, rendition.timeline, *FindSegments(name)).transform([&](const Segment& segment) {
     return PlanSegment(name, *location, segment.first_unit, segment.last_unit);
   });
+}
+
+std::optional<FilePlan> PresentationFiles::PlanCdnFile(std::string_view id, std::string_view file_name) {
+  const auto track = cdn_tracks_.find(id);
+  if (track == cdn_tracks_.end()) return std::nullopt;
+  auto plan = PlanTrackFile(presentation_.GetTrackName(track->second), file_name, SegmentNaming::kTime);
+  // A playlist's target duration depends on the playback's other tracks.
+  if (plan) plan->is_immutable = file_name != "playlist.m3u8";
+  return plan;
 }
 
 std::optional<FilePlan> PresentationFiles::PlanSubtitleFile(size_t index, std::string_view file_name) {

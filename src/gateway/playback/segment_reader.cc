@@ -9,6 +9,8 @@ constexpr Duration kMaxRequestGap = 4s;
 constexpr double kBitrateTolerance = 1.1;
 // The media that a player gets at once after a start or a seek: a viewer's buffer, and two more segments.
 constexpr Duration kBurstDuration = kViewerBuffer + 4s;
+// It gets that media at least this many times as fast as it plays.
+constexpr int kMinBurstSpeed = 3;
 // After a seek, some players start at the very end of the second segment that they fetch, and need the third at once.
 constexpr UnitIndex kSeekLeadUnitCount = 2;
 // A seek's response waits no longer for those units.
@@ -20,6 +22,7 @@ constexpr UnitIndex kMaxAudioLead = 16;
 // From a cache miss to its deadline: the least that nodes accept, and what a pushed unit has.
 constexpr Duration kAwaitedUnitSlack = 3s;
 constexpr Duration kPrefetchSlack = 4s;
+constexpr Duration kOriginRetryDelay = 100ms;
 
 }  // namespace
 
@@ -31,14 +34,16 @@ struct SegmentReader::Progress {
 };
 
 SegmentReader::SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter,
-                             double reserved_share)
+                             proto::Ticket::Delivery delivery)
     : context_(context),
       loop_(context.runtime.loop),
       access_(access),
       waiter_(waiter),
       excess_limiter_(context.capacity, loop_.Now()),
-      reserved_share_(reserved_share),
-      reserved_seconds_(kBitrateTolerance * reserved_share, ToSeconds(kBurstDuration), loop_.Now()) {}
+      is_for_cdn_(delivery == proto::Ticket::CDN),
+      reserved_share_(GetGatewayShare(delivery)),
+      reserved_seconds_(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now()),
+      remaining_burst_(kBurstDuration) {}
 
 void SegmentReader::UseFullRate() {
   reserved_share_ = 1;
@@ -51,7 +56,8 @@ bool SegmentReader::ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) 
   if (video == nullptr || std::ranges::count(plan.equivalent_renditions, video->rendition) == 0) return false;
   const UnitIndex video_unit = video_units_->first;
   if (plan.first_unit >= video_unit + kMaxAudioLead) return false;
-  if (plan.first_unit < video_unit && !context_.units.HasUnit(*media.layouts.at(*video), plan.first_unit)) return false;
+  if (plan.first_unit < video_unit && !context_.units.HasUnit(*media.layouts.at(*video), plan.first_unit, is_for_cdn_))
+    return false;
   plan.units->source = *video;
   return true;
 }
@@ -66,8 +72,10 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
   const Duration start_time = timeline.GetStartTime(plan.first_unit);
   const Duration end_time = timeline.GetStartTime(read.end_unit);
   const std::optional<Cursor>& cursor = plan.is_video ? video_cursor_ : audio_cursor_;
-  read.is_seek =
-      !cursor || start_time < cursor->start_time - kMaxRequestGap || start_time > cursor->end_time + kMaxRequestGap;
+  // Between two misses of a CDN, its player may have had any number of hits.
+  read.is_seek = !is_for_cdn_ && (!cursor || start_time < cursor->start_time - kMaxRequestGap ||
+                                  start_time > cursor->end_time + kMaxRequestGap);
+  read.may_be_seek = plan.is_video && cursor && (start_time <= cursor->start_time || *is_video_aborted_);
   read.duration = end_time - start_time;
   read.rate_share = std::min(read.layout->GetMeanBitrate() / reserved_bits_per_second, 1.0);
   read.bits_per_second = read.layout->GetMeanBitrate();
@@ -88,38 +96,75 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
 
 Task<> SegmentReader::AwaitTurn(const RequestScope& scope, const Read& read, bool is_video,
                                 double reserved_bits_per_second) {
+  if (is_for_cdn_) co_return co_await AwaitOriginTurn(scope, read, reserved_bits_per_second);
   const bool is_later_seek = read.is_seek && is_video && video_cursor_;
   TimePoint wake_time = loop_.Now();
   if (is_later_seek) {
     if (is_seek_aborted_ && *is_seek_aborted_) wake_time += kSeekDebounceDelay;
     is_seek_aborted_ = scope.is_aborted;
   }
-  const auto count_bytes = [&](Duration duration) {
-    return static_cast<uint64_t>(read.bits_per_second / 8 * ToSeconds(duration));
+  const auto try_seek = [&] {
+    if (!excess_limiter_.TryAcquireSeek(read.CountBytes(std::max(read.duration, kViewerBuffer)), loop_.Now()))
+      return false;
+    // What was fetched for the earlier position no longer counts.
+    reserved_seconds_ = TokenBucket(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now());
+    reserved_seconds_.Consume(ToSeconds(read.duration), loop_.Now());
+    paid_time_ = loop_.Now();
+    remaining_burst_ = kBurstDuration;
+    return true;
   };
-  while (true) {
+  const bool lacks_burst = reserved_seconds_.GetBalance(loop_.Now()) < ToSeconds(kBurstDuration / 2);
+  for (bool is_admitted = !is_later_seek && read.may_be_seek && lacks_burst && try_seek(); !is_admitted;) {
     const TimePoint now = loop_.Now();
     if (*scope.is_aborted) co_return MakeAbortError();
     if (now >= wake_time && is_later_seek) {
-      if (excess_limiter_.TryAcquireSeek(count_bytes(std::max(read.duration, kViewerBuffer)), now)) break;
+      if (try_seek()) break;
       wake_time = excess_limiter_.GetNextSeekTime(now);
     } else if (now >= wake_time) {
       if (reserved_seconds_.GetBalance(now) > 0) {
         reserved_seconds_.Consume(ToSeconds(read.duration) * read.bits_per_second / reserved_bits_per_second, now);
-        co_return {};
+        break;
       }
-      if (excess_limiter_.TryAcquireTransfer(count_bytes(read.duration), now)) co_return {};
+      if (excess_limiter_.TryAcquireTransfer(read.CountBytes(read.duration), now)) co_return {};
       wake_time = std::min(excess_limiter_.next_time(), now + reserved_seconds_.GetDelay(0, now) + 1ms);
     }
     const Result<> woken =
         co_await waiter_.Wait(scope, "the playback exceeds its reservation, and the gateway is full", wake_time);
     if (!woken) co_return woken;
   }
-  // What was fetched for the earlier position no longer counts.
-  reserved_seconds_ = TokenBucket(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now());
-  reserved_seconds_.Consume(ToSeconds(read.duration), loop_.Now());
-  paid_time_ = loop_.Now();
+  if (!is_video || remaining_burst_ <= 0s) co_return {};
+  co_return co_await AwaitBurstTurn(scope, read);
+}
+
+// A saturated link drops packets, and then starves the connections that have none in flight: those of new players.
+Task<> SegmentReader::AwaitBurstTurn(const RequestScope& scope, const Read& read) {
+  const bool is_first = std::exchange(remaining_burst_, remaining_burst_ - read.duration) == kBurstDuration;
+  const TimePoint now = loop_.Now();
+  excess_limiter_.ChargeTransfer(read.CountBytes(read.duration), now);
+  const TimePoint turn_time = context_.capacity.ScheduleBurstTransfer(read.CountBytes(read.duration), now);
+  const TimePoint start_time = is_first ? now : std::min(turn_time, now + (read.duration / kMinBurstSpeed));
+  while (loop_.Now() < start_time) {
+    const Result<> woken = co_await waiter_.Wait(scope, "many playbacks of the gateway start or seek", start_time);
+    if (!woken) co_return woken;
+  }
   co_return {};
+}
+
+Task<> SegmentReader::AwaitOriginTurn(const RequestScope& scope, const Read& read, double reserved_bits_per_second) {
+  const double bit_count = ToSeconds(read.duration) * read.bits_per_second;
+  std::optional<TimePoint> start_time;
+  while (true) {
+    const TimePoint now = loop_.Now();
+    if (!start_time) {
+      const bool is_reserved = reserved_seconds_.GetBalance(now) > 0;
+      start_time = context_.capacity.ScheduleOriginTransfer(static_cast<uint64_t>(bit_count / 8), is_reserved, now);
+      if (start_time && is_reserved) reserved_seconds_.Consume(bit_count / reserved_bits_per_second, now);
+    }
+    if (start_time && *start_time <= now) co_return {};
+    const Result<> woken = co_await waiter_.Wait(scope, "the CDN's cache misses exceed the gateway's free capacity",
+                                                 start_time.value_or(now + kOriginRetryDelay));
+    if (!woken) co_return woken;
+  }
 }
 
 Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& media, FilePlan& plan,
@@ -140,7 +185,7 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
     cursor = {timeline.GetStartTime(plan.first_unit), timeline.GetStartTime(read.end_unit)};
     // The segment that was fetched ahead in the previous rendition must not delay this one.
     if (plan.is_video && video_units_ && video_units_->source != plan.units->source) paid_time_ -= read.duration;
-    if (plan.is_video) video_units_ = plan.units;
+    if (plan.is_video) std::tie(video_units_, is_video_aborted_) = std::tie(plan.units, scope.is_aborted);
     const Result<> admitted = co_await turn;
     if (!admitted) co_return ForwardError(admitted);
   }
@@ -181,6 +226,7 @@ Task<> SegmentReader::ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr
       .layout = read.layout,
       .unit = unit,
       .use = is_needed ? read.use : UnitUse::kPending,
+      .is_for_cdn = is_for_cdn_,
       .claim = {lease.ticket(), access_.ticket().group(), read.layout->map.seed,
                 is_start ? std::nullopt : std::optional(deadline)},
       .on_fetch = [this, &charge, cost] { paid_time_ = std::max(paid_time_, loop_.Now()) + (charge = cost); }};

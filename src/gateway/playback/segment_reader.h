@@ -12,8 +12,9 @@ namespace stripecast {
 // cache misses, so that the nodes treat those that run ahead as prefetches. Not thread-safe.
 class SegmentReader {
  public:
-  // The referents must outlive the reader. The gateway has reserved `reserved_share` of the playback's bitrate.
-  SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter, double reserved_share);
+  // The referents must outlive the reader.
+  SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter,
+                proto::Ticket::Delivery delivery);
 
   // The gateway has raised its reservation to the playback's whole bitrate.
   void UseFullRate();
@@ -31,6 +32,10 @@ class SegmentReader {
 
   // What one request reads.
   struct Read {
+    [[nodiscard]] uint64_t CountBytes(Duration media_duration) const {
+      return static_cast<uint64_t>(bits_per_second / 8 * ToSeconds(media_duration));
+    }
+
     std::shared_ptr<const SourceLayout> layout;
     UnitIndex first_unit = 0;
     UnitIndex end_unit = 0;
@@ -38,6 +43,7 @@ class SegmentReader {
     UnitIndex prefetch_end_unit = 0;
     UnitUse use = UnitUse::kFinal;
     bool is_seek = false;
+    bool may_be_seek = false;  // The player may have discarded its buffer, although it continues nearby.
     Duration duration{};
     double rate_share = 0;       // The source's mean bitrate over the reserved one.
     double bits_per_second = 0;  // What the request costs the gateway for `duration`.
@@ -50,6 +56,10 @@ class SegmentReader {
   // Returns whether that is the case.
   bool ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) const;
   Task<> AwaitTurn(const RequestScope& scope, const Read& read, bool is_video, double reserved_bits_per_second);
+  // Spaces the video segments after a start or a seek while many playbacks take theirs.
+  Task<> AwaitBurstTurn(const RequestScope& scope, const Read& read);
+  // AwaitTurn for a CDN's cache miss, which also needs its turn in the gateway's OriginReservation.
+  Task<> AwaitOriginTurn(const RequestScope& scope, const Read& read, double reserved_bits_per_second);
   Task<> ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr<Progress> progress);
 
   const PlaybackContext& context_;
@@ -57,6 +67,7 @@ class SegmentReader {
   StreamAccess& access_;
   RequestWaiter& waiter_;
   ExcessLimiter excess_limiter_;
+  bool is_for_cdn_;
   double reserved_share_;
   TokenBucket reserved_seconds_;
   TimePoint paid_time_;  // When the reservation will have paid for the cache misses so far.
@@ -64,6 +75,8 @@ class SegmentReader {
   std::optional<Cursor> audio_cursor_;
   std::optional<SourceUnits> video_units_;  // Of the latest request.
   AbortFlag is_seek_aborted_;
+  AbortFlag is_video_aborted_;
+  Duration remaining_burst_;  // Of video, after the latest start or seek.
   TaskGroup reads_;
 };
 

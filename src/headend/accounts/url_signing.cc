@@ -38,6 +38,8 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
   if (!max_streams) return ForwardError(max_streams);
   if (*max_streams != 0 && account->empty())
     return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
+  const auto is_cdn = call.GetField<bool>("cdn", false);
+  if (!is_cdn) return ForwardError(is_cdn);
   const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
   proto::LinkClaims link;
   link.set_link_id(MakeLinkId(*account, loop.GenerateRandom()));
@@ -45,6 +47,7 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
   link.set_account(*account);
   link.set_max_streams(*max_streams);
   link.set_title(*title);
+  link.set_is_cdn(*is_cdn);
   return link;
 }
 

@@ -106,16 +106,19 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   is_refusal_provisional_ = false;
 
   const CohortKey key = candidate.GetCohortKey();
-  const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
+  const bool is_follower =
+      !candidate.is_cdn && is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
   StreamLoad saved_load = saved_load_;
   if (is_follower) saved_load.Add(ComputeChainLoad(resources.GetLayout(), candidate.profile), 1);
-  StreamLoad load = ComputeStreamLoad(resources.GetLayout(), candidate.profile);
-  load.Add(table_.load(), 1);
+  StreamLoad load = table_.ComputeLoadWith(candidate);
+  // A stream that fits in the origin's present reservation takes nothing from the others.
+  if (candidate.is_cdn && load.played_rate < table_.load().played_rate + 1) return std::nullopt;
   load.Add(saved_load, -1);
   // The peaks of popular replicas are in `backlog_`.
   const double other_share = std::clamp(other_load_.played_rate / load.played_rate, 0.0, 1.0);
   const double peak_factor = 1 + (other_share * ComputeExcessShare(resources, load));
   if (const LoadShare share = ComputeLoadShare(resources, load); share.value * peak_factor > 1) return share.resource;
+  if (candidate.is_cdn) return std::nullopt;  // Nodes send its units after those of all other streams.
 
   // It still reserves its mean load, since it may seek.
   if (is_popular && usage->audience.SharesUnits(key, resources.gateway_count)) {

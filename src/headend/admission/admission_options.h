@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "erasure/reconstruction_plan.h"
+#include "protocol/origin_reservation.h"
 
 namespace stripecast {
 
@@ -16,6 +17,8 @@ struct AdmissionOptions {
   std::string reconstruction = "default";
   Duration reconnect_grace = 30s;  // How long a stream without a connection keeps its reservation.
   Duration max_pause = 30min;      // Likewise for a paused stream.
+  // Up to this share of a group, CDN playbacks reserve their bitrates even if they cause no cache miss.
+  double cdn_origin_share = kDefaultOriginShare;
 
   [[nodiscard]] bool IsBaseline() const { return reconstruction != "default"; }
   // Returns what plans may assume of a future viewer, whose path is unknown.
@@ -27,6 +30,7 @@ struct AdmissionOptions {
           std::array{"default", "full_chain", "fixed_collector", "rotating_collector"});
     visit("reconnect_grace_s", reconnect_grace);
     visit("max_pause_s", max_pause);
+    visit("cdn_origin_share", cdn_origin_share, 0.01, 1.0);
   }
 };
 

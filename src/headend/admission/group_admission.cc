@@ -61,6 +61,12 @@ void GroupAdmission::UpdateCpuCapacity() {
   const GroupView& view = *context_.cluster.FindGroup(group_);
   if (!view.CanTolerate(GetFailedSlots(view))) outage_hold_end_time_ = context_.loop.Now() + kOutageHoldDuration;
   recovery_pacer_.Update(HasStartupBacklog(view), context_.loop.Now());
+  double origin_mbit = 0;
+  for (SlotIndex slot = 0; slot < view.slots.size(); ++slot) {
+    if (!HasSlot(view.GetFaultySlots(), slot)) origin_mbit += view.slots[slot].status.delivery().origin_mbit();
+  }
+  table_.UpdateOrigin(kCpuUpdateInterval, 1e6 * origin_mbit,
+                      context_.options.cdn_origin_share * ComputeBudget(GetResources()));
 }
 
 GroupResources GroupAdmission::GetResources() const {
@@ -172,7 +178,7 @@ std::optional<Resource> GroupAdmission::TryReplaceStream(StreamId id, const Rese
                                                          const GroupResources& resources) {
   if (FindReservation(id) == nullptr) return TryAddStream(reservation, resources);
   const Reservation previous = *FindReservation(id);
-  if (previous.replica.id == reservation.replica.id &&
+  if (previous.replica.id == reservation.replica.id && (reservation.is_cdn || !previous.is_cdn) &&
       previous.profile.bits_per_second >= reservation.profile.bits_per_second &&
       previous.profile.mirror_level <= reservation.profile.mirror_level) {
     return std::nullopt;

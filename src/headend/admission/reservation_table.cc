@@ -38,7 +38,26 @@ void ReservationTable::EraseReservation(StreamId id) {
   if (const auto entry = entries_.extract(id)) AccountEntry(entry.mapped(), -1);
   if (!entries_.empty()) return;
   // Discards rounding errors.
-  load_ = {};
+  load_ = cdn_load_ = {};
+}
+
+StreamLoad ReservationTable::AddOriginLoad(const StreamLoad& cdn_load) const {
+  StreamLoad load = load_;
+  if (std::round(cdn_load.stream_count) > 0)
+    load.Add(cdn_load, origin_.GetRate(cdn_load.played_rate) / cdn_load.played_rate);
+  return load;
+}
+
+StreamLoad ReservationTable::ComputeLoadWith(const Reservation& reservation) const {
+  StreamLoad sum = ComputeStreamLoad(layout_, reservation.profile);
+  sum.Add(reservation.is_cdn ? cdn_load_ : load(), 1);
+  return reservation.is_cdn ? AddOriginLoad(sum) : sum;
+}
+
+void ReservationTable::UpdateOrigin(Duration elapsed, double origin_rate, double min_link_rate) {
+  const double max_cost =
+      GetDegradedCost(scheme(), /*mirror_level=*/0, ViewerXor::kNone, layout_.reserved_fault_count()).transfer_count;
+  origin_.Update(elapsed, origin_rate, cdn_load_.played_rate, min_link_rate / max_cost);
 }
 
 void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
@@ -120,13 +139,13 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   const Reservation& reservation = entry.reservation;
-  load_.Add(entry.load, sign);
+  (reservation.is_cdn ? cdn_load_ : load_).Add(entry.load, sign);
   ReplicaUsage& usage = replicas_[reservation.replica.id];
   usage.shape = reservation.replica;
   usage.reservation_count += sign;
-  usage.bits_per_second += sign * reservation.profile.bits_per_second;
+  if (!reservation.is_cdn) usage.bits_per_second += sign * reservation.profile.bits_per_second;
   usage.counts_by_mirror_level.at(reservation.profile.mirror_level) += sign;
-  if (!entry.is_paused) {
+  if (!entry.is_paused && !reservation.is_cdn) {
     usage.audience.AddStream(reservation.GetCohortKey(), reservation.profile.bits_per_second, sign);
     usage.playing_load.Add(entry.load, sign);
   }

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "erasure/stripe_map.h"
 #include "headend/admission/audience.h"
+#include "protocol/origin_reservation.h"
 
 namespace stripecast {
 
@@ -33,6 +34,7 @@ struct Reservation {
   // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
   bool pauses_without_connection = false;
   bool is_cached = false;  // See CohortKey.
+  bool is_cdn = false;     // It loads the group only through the OriginReservation.
 };
 
 struct ReplicaUsage {
@@ -54,7 +56,10 @@ class ReservationTable {
   [[nodiscard]] GroupLayout layout() const { return layout_; }
   [[nodiscard]] ErasureScheme scheme() const { return layout_.scheme(); }
   [[nodiscard]] size_t size() const { return entries_.size(); }
-  [[nodiscard]] const StreamLoad& load() const { return load_; }
+  // Includes the OriginReservation.
+  [[nodiscard]] StreamLoad load() const { return AddOriginLoad(cdn_load_); }
+  // Returns what load() would be with one more reservation.
+  [[nodiscard]] StreamLoad ComputeLoadWith(const Reservation& reservation) const;
   // See GroupResources::discard_rate.
   [[nodiscard]] double discard_rate() const { return discard_rate_; }
   [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
@@ -67,6 +72,8 @@ class ReservationTable {
   void PutReservation(StreamId id, const Reservation& reservation);
   void EraseReservation(StreamId id);
   void SetMirrorLevel(StreamId id, uint32_t mirror_level);
+  // See OriginReservation::Update. `min_link_rate` includes the cost of reconstructions.
+  void UpdateOrigin(Duration elapsed, double origin_rate, double min_link_rate);
   // Counts the viewer's buffer as discarded if `phase` is that of a seek.
   void SetPhase(StreamId id, WallTime phase);
   // Counts the viewer's buffer as discarded, as far as the title continues after `now`.
@@ -98,6 +105,7 @@ class ReservationTable {
   void SetPaused(Entry& entry, bool is_paused);
   void RecordDiscard(Entry& entry, Duration unplayed_duration);
 
+  [[nodiscard]] StreamLoad AddOriginLoad(const StreamLoad& cdn_load) const;
   // `sign` is 1 or -1.
   void AccountEntry(const Entry& entry, int sign);
 
@@ -107,6 +115,8 @@ class ReservationTable {
   std::map<ReplicaId, ReplicaUsage> replicas_;
   std::map<ReplicaId, size_t> covering_counts_;
   StreamLoad load_;
+  StreamLoad cdn_load_;  // Of the CDN streams, as if every request missed. `load_` has the others.
+  OriginReservation origin_;
   double discard_rate_ = 0;
 };
 

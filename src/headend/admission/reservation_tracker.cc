@@ -72,7 +72,8 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
           .pauses_without_connection = PausesWithoutConnection(record),
-          .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0};
+          .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0,
+          .is_cdn = ticket.delivery() == proto::Ticket::CDN};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,

@@ -53,8 +53,8 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
-  if (request.delivery() > proto::Ticket::DIRECT)
-    return MakeError(ErrorCode::kInvalidArgument, "the field \"delivery\" must be push, gateway or direct");
+  if (request.delivery() > proto::Ticket::CDN)
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"delivery\" must be push, gateway, direct or cdn");
   viewer.set_delivery(request.is_adaptive() && !IsAdaptive(request) ? proto::Ticket::GATEWAY : request.delivery());
   viewer.set_audio(GetAudioReservation(request));
   return viewer;

@@ -58,7 +58,7 @@ class GrantDecision {
     if (request.request_id() != 0 && request.request_id() == viewer_.admission_id()) return Repeat("admission_id");
 
     const bool has_rendition = IsAdaptive(request) ? IsAdaptive(ticket_) : admit.rendition() == ticket_.rendition();
-    ChooseReservation(/*needs_other=*/!has_rendition || LosesPrefixXor(request));
+    ChooseReservation(/*needs_other=*/!has_rendition || ChangesPrice(request));
     const bool is_same_viewer = IsTicketCurrent() && request.delivery() == ticket_.delivery() &&
                                 request.link_id() == ticket_.link_id() &&
                                 (request.audio_choice().empty() || request.audio_choice() == viewer_.audio_choice());
@@ -82,7 +82,7 @@ class GrantDecision {
                        "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatStreamId(),
                        record_.viewer_epoch(), resume.viewer_epoch());
     }
-    ChooseReservation(/*needs_other=*/LosesPrefixXor(request) ||
+    ChooseReservation(/*needs_other=*/ChangesPrice(request) ||
                       (!HasTracks(ticket_) && request.audio() == proto::StreamViewer::ANY_RENDITION &&
                        viewer_.audio() != proto::StreamViewer::ANY_RENDITION));
     viewer_.set_resume_id(request.request_id());
@@ -126,8 +126,10 @@ class GrantDecision {
   [[nodiscard]] std::string FormatStreamId() const { return FormatId(GetStreamId(record_)); }
 
   // A loader holds no XOR of earlier units, so its reconstructions cost more than such a ticket has reserved.
-  [[nodiscard]] bool LosesPrefixXor(const proto::ViewerRequest& request) const {
-    return RequestsUnits(request) && ticket_.has_prefix_xor();
+  // A stream behind a CDN has no reservation of its own.
+  [[nodiscard]] bool ChangesPrice(const proto::ViewerRequest& request) const {
+    return (RequestsUnits(request) && ticket_.has_prefix_xor()) ||
+           (request.delivery() == proto::Ticket::CDN) != (ticket_.delivery() == proto::Ticket::CDN);
   }
 
   [[nodiscard]] Result<> CheckAccess(const proto::ViewerRequest& request) const {

@@ -177,8 +177,11 @@ void GatewayConnection::StorePosition(uint64_t watch_id, const Watch& watch, con
   }
   const PositionReport report{
       .sequence = position.download_sequence(),
-      .media_time = position.generation() > 0 ? std::optional(Duration(position.position_us())) : std::nullopt,
-      .version = PositionVersion{position.playback_epoch(), position.generation()},
+      .media_time = position.generation() > 0 || position.has_estimate()
+                        ? std::optional(Duration(position.position_us()))
+                        : std::nullopt,
+      .version = PositionVersion{position.playback_epoch(), position.generation(),
+                                 position.has_estimate() ? position.download_sequence() : 0},
       .is_paused = position.is_paused(),
       .is_closed = position.is_stopped(),
       .download_state = position.has_finished_download() ? proto::DOWNLOAD_STATE_FINISHED : proto::DOWNLOAD_STATE_NONE};

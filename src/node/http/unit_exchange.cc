@@ -263,6 +263,7 @@ void UnitExchange::SendSlice(Buffer slice) {
   if (state_ == State::kEnded) return;
   if (const auto checked = CheckAccess(); !checked) return Fail(checked.error());
   if (std::exchange(state_, State::kSending) == State::kPreparing) peer_.responder.StartUnit(head_);
+  if (ticket_.delivery() == proto::Ticket::CDN) peer_.context.origin_byte_count += slice.size();
   peer_.responder.SendSlice(std::move(slice));
 }
 

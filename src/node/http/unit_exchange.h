@@ -18,6 +18,7 @@ struct RequestContext {
   RequestingStreams streams;
   TrackDirectory tracks;
   RequestTracker tracker;
+  uint64_t origin_byte_count = 0;  // Sent for tickets with the delivery CDN.
 };
 
 // Answers one unit request. It checks the ticket, the fence and this node's slot at the start, before each slice and in

@@ -74,6 +74,9 @@ class UnitHandler final : public HttpSession::Handler {
   std::optional<UnitExchange> exchange_;
 };
 
+// Several head-ends may ask for a status at nearly the same time.
+constexpr Duration kMinOriginSampleInterval = 400ms;
+
 class UnitServiceImpl final : public UnitService {
  public:
   UnitServiceImpl(const DeliveryContext& context, const MarkerLog& markers)
@@ -90,6 +93,11 @@ class UnitServiceImpl final : public UnitService {
     stream_count_.Set(status.requesting_stream_count());
     // The two peaks may be in different periods, so their sum is an upper bound.
     status.set_excess_mbit(status.excess_mbit() + (8e-6 * context_.tracker.ForecastExcessRate()));
+    const TimePoint now = context_.delivery.node.runtime.loop.Now();
+    if (now < origin_sample_time_ + kMinOriginSampleInterval) return status.set_origin_mbit(origin_mbit_);
+    origin_mbit_ = 8e-6 * static_cast<double>(std::exchange(context_.origin_byte_count, 0)) /
+                   ToSeconds(now - std::exchange(origin_sample_time_, now));
+    status.set_origin_mbit(origin_mbit_);
   }
 
   RequestContext& GetRequestContext() override { return context_; }
@@ -102,6 +110,8 @@ class UnitServiceImpl final : public UnitService {
   RequestContext context_;
   HttpUnitResponder::Metrics metrics_;
   prometheus::Gauge& stream_count_;
+  TimePoint origin_sample_time_;
+  double origin_mbit_ = 0;
   HttpSessionTable sessions_;
 };
 

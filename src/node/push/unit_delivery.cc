@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMinDeadlineChange = 100ms;
 // This long before its deadline, a chain no longer waits for idle capacity.
 constexpr Duration kLastChainTime = 1s;
+// Longer than any work waits, so that the units of a CDN keep their order and precede all others of their class.
+constexpr Duration kOriginLead = 1h;
 
 }  // namespace
 
@@ -29,6 +31,10 @@ void UnitDelivery::Update(Priority priority, size_t released_length) {
       is_reserved_ || (priority.work_class != WorkClass::kExcess &&
                        stream_.context.reservations.TryCharge(MakeReservationRequest(priority.work_class), now));
   if (!is_reserved_) priority = {WorkClass::kExcess, now, priority.admission_time};
+  // A CDN's streams may together exceed their OriginReservation, which admission has kept free of other streams. So
+  // they get the spare capacity, but before all other work of that class.
+  if (is_reserved_ && stream_.ticket.delivery() == proto::Ticket::CDN)
+    priority = {WorkClass::kExcess, priority.deadline - kOriginLead, priority.admission_time};
   Duration deadline_change = priority_.deadline - priority.deadline;
   if (priority.work_class == WorkClass::kScheduled) {
     if (!min_deadline_)

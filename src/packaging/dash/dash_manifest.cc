@@ -35,9 +35,7 @@ std::string FormatRepresentation(const Presentation& presentation, std::string_v
                                  TrackIndex track, std::string_view attributes, std::string_view children = "") {
   const Rendition& rendition = *presentation.renditions[index];
   const RenditionMedia& media = *rendition.media;
-  const TimescaleChange change =
-      TrackPackager(media.GetTrack(track), media.GetMovieTrack(track), presentation.ChooseVideoTimescale())
-          .timescale_change();
+  const TimescaleChange change = presentation.GetTimescaleChange({index, track});
   return fmt::format(R"(<Representation id="{0}-{1}" bandwidth="{2}" codecs="{3}" {4}>
 {7}<SegmentTemplate timescale="{5}" initialization="{8}{9}init.mp4" media="{8}{9}t$Time$.m4s">
 <SegmentTimeline>

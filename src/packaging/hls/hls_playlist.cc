@@ -199,11 +199,15 @@ std::string WriteMediaPlaylist(const Presentation& presentation, TrackLocation l
   const TrackIndex track = location.track;
   std::string body = FormatKeyTags(*rendition.media, track) + "#EXT-X-MAP:URI=\"init.mp4\"\n";
   const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
+  const std::vector<Segment> timed_segments =
+      ConvertSegmentTimes(rendition.tracks[track].segments, presentation.GetTimescaleChange(location));
   for (size_t index = 0; const Segment& segment : rendition.tracks[track].segments) {
     const Duration duration = ConvertTicksToDuration(segment.end_ticks - segment.start_ticks, timescale);
-    const std::string name = naming == SegmentNaming::kNumber
-                                 ? std::to_string(index++)
+    const std::string name = naming == SegmentNaming::kNumber ? std::to_string(index)
+                             : naming == SegmentNaming::kTime
+                                 ? fmt::format("t{}", timed_segments[index].start_ticks)
                                  : fmt::format("{}-{}", segment.first_unit, segment.last_unit);
+    ++index;
     body += fmt::format("#EXTINF:{:.6f},\n{}.m4s\n", ToSeconds(duration), name);
   }
   return FormatVodPlaylist(presentation.GetMaxSegmentDuration(), body);

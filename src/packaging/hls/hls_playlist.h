@@ -13,6 +13,7 @@ std::string WriteMasterPlaylist(const Presentation& presentation, std::string_vi
 enum class SegmentNaming : uint8_t {
   kUnitRange,  // FIRST-LAST.m4s, under tracks/TRACK/.
   kNumber,     // NUMBER.m4s, under RENDITION/TRACK/.
+  kTime,       // tTIME.m4s, as in the MPD, so that a CDN has one name for both protocols.
 };
 std::string WriteMediaPlaylist(const Presentation& presentation, TrackLocation location, SegmentNaming naming);
 std::string WriteSubtitlePlaylist(const Presentation& presentation);

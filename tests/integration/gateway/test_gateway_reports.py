@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.gateway_playback import start_playback
 from tests.support.hls_client import (
     HlsClient,
     count_reservations,
@@ -19,6 +20,7 @@ from tests.support.hls_client import (
     look_up_stream,
     resume_playback,
 )
+from tests.support.http_requests import send_request
 from tests.support.local_cluster import LocalCluster, Response
 from tests.support.polling import wait_until
 from tests.support.programs import compile_preload_library
@@ -182,3 +184,25 @@ def test_position_in_milliseconds_is_refused(cluster: LocalCluster, make_film: M
     response = client.send_request("position", {"position_s": 7000, "state": "paused"})
     assert response.status == 400 and "seconds" in response.json["error"]["message"]
     assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(4, abs=0.03)
+
+
+def test_cmcd_gives_a_position_until_the_first_report(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=2)
+    ingest_film(cluster, make_film(duration_s=40))
+    playback = start_playback(cluster, "film")
+
+    def request_segment(index: int, expected_position_s: float) -> None:
+        playback.fetch_required_file(f"0/0/{index}.m4s?CMCD=bl%3D5000%2Cot%3Dv")
+        wait_until(
+            lambda: abs(look_up_stream(cluster, playback.stream_id)["position_s"] - expected_position_s) < 0.1,
+            f"the position is {expected_position_s} s",
+        )
+
+    request_segment(15, 20)
+    playback.address = cluster.gateway_urls[1].removeprefix("http://")
+    request_segment(8, 6)
+    body = {"position_s": 2.5, "state": "paused", "sequence": 0}
+    assert send_request(playback.address, "POST", playback.path + "position", body)[0] == 200
+    playback.address = cluster.gateway_address
+    request_segment(16, 2)
+    assert look_up_stream(cluster, playback.stream_id)["position_s"] == pytest.approx(2, abs=0.1)

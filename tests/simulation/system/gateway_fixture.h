@@ -40,7 +40,7 @@ inline AbortFlag MakeOpenConnection() { return std::make_shared<std::atomic<bool
 inline void RequestSegment(SimulatedGateway& gateway, const proto::PlaybackClaims& claims, RenditionIndex rendition,
                            UnitIndex segment, Completion<Playback::File> done) {
   gateway.process.loop().Post([=, &gateway, done = std::move(done)]() mutable {
-    gateway.playbacks.GetPlayback(claims).ReadFile(fmt::format("{}/0/{}.m4s", rendition, segment), claims,
+    gateway.playbacks.GetPlayback(claims).ReadFile(fmt::format("{}/0/{}.m4s", rendition, segment), claims, std::nullopt,
                                                    MakeOpenConnection(), std::move(done));
   });
 }
@@ -152,11 +152,12 @@ class GatewayFixture : public ContinuityFixture {
 
   // Starts a playback through a link of its own, and returns the claims of its URL.
   Result<proto::PlaybackClaims> StartPlayback(SimulatedGateway& gateway, const std::string& title,
-                                              const std::string& account = "") {
+                                              const std::string& account = "", bool is_cdn = false) {
     proto::LinkClaims link;
     link.set_link_id(++last_link_id_);
     link.set_title(title);
     link.set_account(account);
+    link.set_is_cdn(is_cdn);
     link.set_expiry_unix_s((gateway.process.loop().GetWallTime() + 24h).time_since_epoch() / 1s);
     return world_.Await<proto::PlaybackClaims>([&](auto done) {
       gateway.starter.StartPlayback(link, StreamId{}, {MakeOpenConnection()},

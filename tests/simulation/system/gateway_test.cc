@@ -157,7 +157,8 @@ TEST_F(GatewayTest, AnAbortedSegmentRequestDoesNotUndoAStopAtAnotherGateway) {
   for (Duration abort_delay = 2s; abort_delay < 2300ms; abort_delay += 20ms) {
     const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
     const auto is_aborted = std::make_shared<std::atomic<bool>>(false);
-    other_gateway_.playbacks.GetPlayback(claims).ReadFile("0/0/3.m4s", claims, is_aborted, [](const auto&) {});
+    other_gateway_.playbacks.GetPlayback(claims).ReadFile("0/0/3.m4s", claims, std::nullopt, is_aborted,
+                                                          [](const auto&) {});
     world_.RunFor(abort_delay);
     *is_aborted = true;
     ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kStopped));
