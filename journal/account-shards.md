@@ -1,6 +1,6 @@
 # Account shards
 
-Status: built, but for moving a playing stream (last section). [docs/accounts.md](../docs/accounts.md) has the behavior, and
+[stream-moves.md](stream-moves.md) covers playing streams. [docs/accounts.md](../docs/accounts.md) has the behavior, and
 [docs/formats/positions.md](../docs/formats/positions.md) the keys.
 
 ## Problem
@@ -99,13 +99,3 @@ registration, the list and its revocations. At the CPU times above, 5,000 a seco
 | Seed 711, three groups of four | 1 of 251,188: a segment request that was aborted at one gateway, just before a stop at the other, restarted the stream. [Three such races](bugs/gateway-segment-request-undoes-stop.md) are fixed |
 | Seed 712, four groups of four, twice | 1 of 272,647: a node served a revoked stream's unit just after a power loss. With the nodes' check for missed fences, 2 of 273,108: the same while a node was isolated |
 | Seed 713, three groups of four | No violation in 259,397 checks |
-
-## Moving a playing stream (not built)
-
-A stopped stream, or one with `allow_stale_position`, already continues without its group: `StreamLocator` lets the copy replace the record, the
-registration of the next epoch fences the old one, and `YieldStream` ends the old reservation when that group returns. What remains:
-
-1. `Renew` takes the viewer's own position, which makes a copy that is not final usable, as `allows_stale_position` does.
-2. For a drain or a shortfall, the owner starts a `Renew` with the scope `REPLICAS`, which reserves before it releases, and the old group's nodes pass
-   the new grant's group to the viewer, loader or gateway.
-3. The viewer switches at a unit boundary. The old reservation must last until the new group has seen it; `YieldStream` ends it at once today.

@@ -40,7 +40,8 @@ With two, each had its own owners and catalog, and lookups failed for the whole 
 A head-end cannot tell an outage of etcd from its own isolation, so this was not kept. A safe version needs a second, read-only recovery of the groups and the catalog, whose mistakes would give wrong answers, while
 the present answer is `unavailable`.
 
-The removal mark is never erased. If a removal has stored it and the drain is then cancelled, a claimant does not serve the group during a later drain (`GroupClaimsTest.ExpectedFailure*`).
+The removal mark was at first never erased, so after an unfinished removal, a claimant did not serve the group during any later drain. A holder now cancels the mark's number once etcd has
+confirmed that the group remains, and a later removal stores a higher one. Both only rise, so a delayed cancellation is harmless. It costs one read in each term.
 Naming the drain's command in the mark was rejected by design: a repeated `groups drain` changes that number while a removal may be on its way to etcd, and a claimant would then accept positions that the removal loses.
 
 **Cost.** One more call a second for each owned group, and for each group during an outage of etcd. Replicas of a group

@@ -25,9 +25,10 @@ class Mutation:
     path: str
     pattern: str
     replacement: str
-    needs_rollbacks: bool = False  # These three select the simulator's workload.
+    needs_rollbacks: bool = False  # These four select the simulator's workload.
     needs_disk_faults: bool = False
     needs_shard_faults: bool = False
+    needs_moves: bool = False
     # The path, pattern and replacement of each further edit that the bug consists of.
     other_edits: tuple[tuple[str, str, str], ...] = ()
 
@@ -48,6 +49,7 @@ class Mutation:
             "--rollbacks": self.needs_rollbacks,
             "--disks": self.needs_disk_faults,
             "--shards": self.needs_shard_faults,
+            "--moves": self.needs_moves,
         }
         return tuple(flag for flag, is_set in flags.items() if is_set)
 
@@ -194,6 +196,22 @@ MUTATIONS = [
         r"result = co_await WaitForMovers\(map\.version\(\)\);",
         "",
         needs_shard_faults=True,
+    ),
+    Mutation(
+        "a stream leaves a lost group with its shard's position",
+        "Position",
+        "src/headend/streams/stream_transition.cc",
+        r"if \(ticket_\.group\(\) != owner_\.group\) AdoptPosition\(renew\);",
+        "if (ticket_.group() != owner_.group) AdoptPosition({});",
+        needs_moves=True,
+    ),
+    Mutation(
+        "a stream leaves a lost group without its shard's fence",
+        "Access",
+        "src/headend/streams/stream_transition.cc",
+        r"CheckViewerEpoch\(record_, renew\.resume_epoch\(\)\)",
+        "CheckViewerEpoch(record_, ticket_.group() == owner_.group ? renew.resume_epoch() : ticket_.resume_epoch())",
+        needs_moves=True,
     ),
 ]
 

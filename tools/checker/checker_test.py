@@ -193,6 +193,18 @@ def test_stall_is_excused_only_by_a_double_fault_of_the_own_group_at_that_time()
         assert report["unexcused_stalled_viewers"] == expected_count
 
 
+@pytest.mark.parametrize(
+    "group_count, replica_count, other_faults, expected_count",
+    [(3, 2, [], 1), (3, 1, [], 0), (2, 2, [], 0), (3, 2, [(1, 10, 30)], 0), (3, 3, [(1, 10, 30)], 1)],
+)
+def test_lost_group_excuses_no_stall_once_the_stream_could_have_moved(
+    group_count: int, replica_count: int, other_faults: list[tuple[int, float, float]], expected_count: int
+) -> None:
+    observations = Observations(double_faults=[(0, 1, 40), *other_faults], quorum_losses=[(0, 1, 40)])
+    report = check_events(make_start(12), observations.limit_excuses(group_count, replica_count))
+    assert report["unexcused_stalled_viewers"] == expected_count
+
+
 def test_stall_that_lasts_until_the_end_is_counted() -> None:
     assert check_events(make_start(2))["stalled_viewers_at_end"] == 1
     assert check_events(make_start(0))["stalled_viewers_at_end"] == 1

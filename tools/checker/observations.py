@@ -1,8 +1,13 @@
 """What the runner saw of the servers and the kernel. Times are seconds from the start of the viewers."""
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+
+# The time in which the streams of a group with too many faults move to other replicas.
+MAX_MOVE_S = 15.0
+# With fewer, the account shards cannot do without a group, so no stream leaves one that has lost its read quorum.
+MIN_GROUPS_FOR_MOVES = 3
 
 
 @dataclass
@@ -57,6 +62,22 @@ class Observations:
             uptime_s -= get_overlap(start, end, outage_start, outage_end)
             start = max(start, outage_end)
         return uptime_s
+
+    def limit_excuses(self, group_count: int, replica_count: int) -> "Observations":
+        """Ends each group's periods after MAX_MOVE_S if every title has a replica in a group without such faults."""
+
+        def limit_period(group: int, start: float, end: float) -> tuple[int, float, float]:
+            failed_groups = {other for other, *period in self.double_faults if get_overlap(start, end, *period)}
+            lost_groups = {other for other, *period in self.quorum_losses if get_overlap(start, end, *period)}
+            has_shards = not lost_groups or (len(lost_groups) == 1 and group_count >= MIN_GROUPS_FOR_MOVES)
+            can_move = has_shards and len(failed_groups | {group}) < replica_count
+            return group, start, min(end, start + MAX_MOVE_S) if can_move else end
+
+        return replace(
+            self,
+            double_faults=[limit_period(*period) for period in self.double_faults],
+            quorum_losses=[limit_period(*period) for period in self.quorum_losses],
+        )
 
 
 def get_overlap(start: float, end: float, other_start: float, other_end: float) -> float:

@@ -55,7 +55,8 @@ def check_run(directory: RunDirectory) -> tuple[dict[str, Any], str]:
     history_paths = sorted(directory.histories.glob("*"))
     if not history_paths:
         raise ScenarioError(f"{directory.histories} contains no history")
-    check = partial(check_history_file, directory.library, scenario, replace(observations, samples=[]))
+    excuses = replace(observations, samples=[]).limit_excuses(scenario.cluster.groups, scenario.replica_count)
+    check = partial(check_history_file, directory.library, scenario, excuses)
     tally = Tally()
     with ProcessPoolExecutor(mp_context=get_context("spawn")) as executor:
         for history_tally in executor.map(check, history_paths):

@@ -97,6 +97,10 @@ class ViewerCheck:
             admission_times = self._context.tally.admission_times
             admission_times[self._admission_index] = (self._group, admission_times[self._admission_index][1])
 
+    def handle_move(self, _group: str) -> None:
+        """The first group stays the viewer's, because its fault may still cause a stall."""
+        self._context.add_count(self._time, "moves")
+
     def handle_listed(self, rendition: str) -> None:
         self._session.listed_rendition = int(rendition)
 

@@ -64,6 +64,7 @@ class LibraryPlayer final : public Player, private ViewerObserver {
     log_.RecordEvent("exclude {} {}", slot, reason);
   }
   void OnSlotReturned(SlotIndex slot) override { log_.RecordEvent("return {}", slot); }
+  void OnMoved(GroupIndex group) override { log_.RecordEvent("move {}", group); }
   void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override {
     log_.RecordEvent("discard {} {} {:d}", unit, byte_count, is_corrupt);
   }

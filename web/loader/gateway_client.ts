@@ -23,6 +23,7 @@ export interface PlaybackRequest {
   title?: string;
   stream_id?: string;
   replaces_revoked_stream?: boolean;
+  allow_stale_position?: boolean;
   delivery: "direct" | "gateway";
 }
 

@@ -19,6 +19,8 @@ export interface PlaybackOptions {
   streamId?: string;
   /** If that stream is revoked, starts a new one at its position. */
   replacesRevokedStream?: boolean;
+  /** If that stream's exact position is only in a group that is down, resumes up to about 30 s earlier. */
+  allowsStalePosition?: boolean;
   /** Replaces the stored position. */
   startSeconds?: number;
   /** The base URLs of other gateways, for a start while the signed URL's own is down. */
@@ -145,6 +147,7 @@ export async function openPlayback(signedUrl: string, options: PlaybackOptions):
     title: options.title,
     stream_id: options.streamId,
     replaces_revoked_stream: options.replacesRevokedStream,
+    allow_stale_position: options.allowsStalePosition,
     delivery: options.delivery ?? "direct",
   });
   return new Playback(gateways, info, options);

@@ -4,7 +4,7 @@ import { listNodeChoices, type NodeChoice, type NodeMap, type Segment, type Segm
 import { joinChunks, type Progress, type RequestSource, type TransferRequest } from "./transfer.js";
 
 const PROBE_TIMEOUT_MS = 1500;
-const MIN_MAP_LIFETIME_MS = 3000;
+const MIN_MAP_LIFETIME_MS = 1000;
 
 export interface SegmentRequest {
   /** Null for the first segment of a start or seek. */
@@ -67,6 +67,8 @@ export class TrackClient {
       this.gateways.downlink.recordTransfer(result.loadedBytes, result.transferMs);
       if (!this.getNodes()) continue;
       this.health.recordCompletedUnit(result.lastSource.role === "gateway" ? null : result.lastSource.server);
+      // The stream may have moved from a group that no longer answers.
+      if (result.lastSource.role === "gateway") this.refreshMap();
       if (this.health.isEveryNodeUnreachable()) this.gateways.convertPlayback();
     }
     return joinChunks(chunks);
@@ -153,6 +155,7 @@ export class TrackClient {
   }
 
   private adoptMap(map: SegmentMap): void {
+    if (map.nodes?.node_urls[0] !== this.map.nodes?.node_urls[0]) this.health.recordNodeResponse();
     this.map = map;
     map.nodes?.node_urls.forEach((server, slot) => {
       if (((map.nodes?.unavailable_slots ?? 0) >> slot) & 1) this.health.recordHint(server, performance.now());

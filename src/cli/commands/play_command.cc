@@ -48,9 +48,9 @@ class PlayCommand {
     const StreamGrant grant = RequestGrant(session);
     const auto print_event = context.is_json() ? PrintJsonEvent : PrintTextEvent;
     print_event({{"event", "admitted"}, {"stream_id", FormatId(grant.stream_id)}});
-    const GrantRenewer renew_grant = [&session](const std::string& ticket, Completion<StreamGrant> done) {
+    const GrantRenewer renew_grant = [&session](const GrantRequest& request, Completion<StreamGrant> done) {
       session.ReloadToken();
-      StreamApi(session.GetHeadends()).CreateGrantRenewer()(ticket, std::move(done));
+      StreamApi(session.GetHeadends()).CreateGrantRenewer()(request, std::move(done));
     };
     std::optional<Playback> playback;
     session.Await([&](Completion<> done) {

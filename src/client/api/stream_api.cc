@@ -70,7 +70,9 @@ void RequestConditionally(HeadendClient& client, StreamId id, ApiRequest request
       if (!is_resume) result.error().code = ErrorCode::kUnavailable;
       return done(std::move(result));
     }
-    const bool allows_stale_position = request.body.value("allow_stale_position", false);
+    const bool allows_stale_position = request.body.value("allow_stale_position", false) ||
+                                       request.body.contains("position_s") ||
+                                       request.body.value("has_no_reports", false);
     RequestInfo(client, id, allows_stale_position, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
       request.body[is_resume ? "viewer_epoch" : "stopped_epoch"] =
@@ -95,9 +97,15 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
           .attempt_timeout = kResumeAttemptTimeout};
 }
 
-ApiRequest MakeRenewalRequest(StreamId id, uint64_t resume_epoch, bool is_takeover) {
-  return {.target = GetStreamPath(id) + "/renew",
-          .body = {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}, {"stopped_epoch", 0}}};
+ApiRequest MakeRenewalRequest(StreamId id, uint64_t resume_epoch, bool is_takeover,
+                              const std::optional<ViewerPosition>& position = std::nullopt) {
+  ApiRequest request{.target = GetStreamPath(id) + "/renew",
+                     .body = {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}, {"stopped_epoch", 0}}};
+  if (!position) return request;
+  request.body["position_s"] = ToSeconds(position->media_time);
+  request.body["position_version"] = {
+      {"epoch", position->epoch}, {"generation", position->generation}, {"sequence", position->sequence}};
+  return request;
 }
 
 }  // namespace
@@ -159,7 +167,8 @@ void StreamApi::RenewActiveStream(StreamId id, uint64_t resume_epoch, Callback<A
 
 void StreamApi::RenewPlayback(StreamId id, uint64_t resume_epoch, RenewalOptions options,
                               Callback<AdmissionResult> done) {
-  ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/false);
+  ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/false, options.position);
+  request.body["has_no_reports"] = options.has_no_reports;
   request.body["is_stopping"] = options.is_stopping;
   request.body["link_signed_unix_ms"] = options.link_signed_unix_ms;
   if (options.report_sequence) request.body["report_sequence"] = *options.report_sequence;
@@ -196,11 +205,13 @@ void StreamApi::CheckLink(const proto::LinkClaims& link, Completion<> done) {
 }
 
 GrantRenewer StreamApi::CreateGrantRenewer() const {
-  return [&client = client_](const std::string& signed_ticket, Completion<StreamGrant> done) {
+  return [&client = client_](const GrantRequest& request, Completion<StreamGrant> done) {
     // A malformed ticket names no stream, which the head-end reports.
-    const proto::Ticket ticket = ReadUnverifiedTicket(signed_ticket).value_or(proto::Ticket());
-    StreamApi(client).RenewStream(StreamId{ticket.stream_id()}, ticket.resume_epoch(), /*is_takeover=*/false,
-                                  std::move(done));
+    const proto::Ticket ticket = ReadUnverifiedTicket(request.ticket).value_or(proto::Ticket());
+    const StreamId id{ticket.stream_id()};
+    RequestConditionally(client, id,
+                         MakeRenewalRequest(id, ticket.resume_epoch(), /*is_takeover=*/false, request.position),
+                         std::move(done));
   };
 }
 

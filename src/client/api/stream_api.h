@@ -62,6 +62,8 @@ struct RenewalOptions {
   std::optional<uint64_t> report_sequence;
   int64_t link_signed_unix_ms = 0;
   std::function<bool()> is_aborted;
+  std::optional<ViewerPosition> position;
+  bool has_no_reports = false;  // The player has sent this caller none.
 };
 
 struct Admission : StreamGrant {

@@ -3,8 +3,9 @@
 namespace stripecast {
 namespace {
 
-// If too many slots stay faulty for this long, a head-end may know other addresses or another replica.
-constexpr Duration kRenewalDelay = 5s;
+// If too many slots stay faulty for this long, a head-end may know other addresses or another replica. A
+// viewer probes only its senders, so an overdue unit beside one faulty slot may be all that it sees of the others.
+constexpr Duration kRenewalDelay = 1s;
 
 }  // namespace
 
@@ -15,16 +16,24 @@ SlotMask ExclusionController::Reset(SlotMask unavailable_slots, bool is_new_grou
   return policy_->excluded_slots() & unavailable_slots;
 }
 
+bool ExclusionController::IsUnitOverdue() const {
+  const StreamState& state = session_.state;
+  const UnitIndex unit = session_.assembler.next_unit();
+  return state.schedule().generation() > 0 && state.schedule().state() != proto::Schedule::PAUSED &&
+         unit < state.timeline().unit_count() && session_.loop.Now() > state.GetDeadline(unit);
+}
+
 void ExclusionController::Update() {
   GroupLinks& links = session_.links;
   if (links.is_closed()) return;
   const TimePoint now = session_.loop.Now();
   if (now >= renewal_time_) {
     renewal_time_ = TimePoint::max();
-    if (!links.is_suspended()) renewal_.RequestRenewal(/*is_urgent=*/false);
+    if (!links.is_suspended() && (!links.IsGroupReadable() || IsUnitOverdue()))
+      renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   const SlotMask faulty_slots = links.GetFaultySlots();
-  renewal_time_ = links.IsGroupReadable() ? TimePoint::max() : std::min(renewal_time_, now + kRenewalDelay);
+  renewal_time_ = faulty_slots == 0 ? TimePoint::max() : std::min(renewal_time_, now + kRenewalDelay);
 
   const SlotMask previous_slots = policy_->excluded_slots();
   policy_->Update(faulty_slots, now);

@@ -20,6 +20,8 @@ class ExclusionController {
   void Update();
 
  private:
+  [[nodiscard]] bool IsUnitOverdue() const;
+
   const SessionContext& session_;
   UnitRequester& requester_;
   GrantRenewal& renewal_;

@@ -5,6 +5,7 @@
 
 #include "client/viewer/stream_grant.h"
 #include "io/event_loop.h"
+#include "protocol/viewer.pb.h"
 
 namespace stripecast {
 
@@ -16,8 +17,10 @@ class GrantRenewal {
   // `on_result` receives each new grant, or the error that ends the stream. No renewal starts without a request while
   // `is_active` returns false.
   GrantRenewal(EventLoop& loop, std::string ticket, GrantRenewer renew_grant, Callback<Result<StreamGrant>> on_result,
-               std::function<bool()> is_active);
+               std::function<bool()> is_active, std::function<ViewerPosition()> get_position);
 
+  // Passes the grant of a node's `redirect` to `on_result`, unless the present ticket is as late.
+  void FollowRedirect(const proto::Redirect& redirect);
   // States which key the nodes have reported as the one that signs.
   void SetActiveKey(std::optional<uint32_t> key_id);
   // Starts a renewal unless one is running or was tried recently. `is_urgent` means that playback depends on it.
@@ -38,7 +41,9 @@ class GrantRenewal {
   GrantRenewer renew_grant_;
   Callback<Result<StreamGrant>> on_result_;
   std::function<bool()> is_active_;
+  std::function<ViewerPosition()> get_position_;
   std::optional<uint32_t> active_key_id_;
+  bool was_refused_ = false;    // The last renewal found no capacity.
   TimePoint refresh_time_;      // When half of the ticket's lifetime has passed.
   WallTime refresh_wall_time_;  // The same by the wall clock.
   std::unique_ptr<Timer> timer_;

@@ -63,6 +63,9 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   } else if (message.has_not_ready()) {
     owner.failed_slots_ |= GetSlotBit(slot);
     failure_reason = message.not_ready().message();
+  } else if (message.has_redirect()) {
+    is_redirected = true;
+    return owner.observer_.OnNodeMessage(slot, message, payload);
   } else if (message.has_rejection()) {
     owner.Disconnect(slot, message.rejection().message());
   } else {
@@ -84,7 +87,7 @@ void GroupLinks::Link::CloseChannel() {
 void GroupLinks::Link::OnClosed(const Error& error) {
   if (owner.is_closed_) return channel.reset();
   owner.Disconnect(slot, error.message);
-  owner.observer_.OnHealthChanged();
+  if (!std::exchange(is_redirected, false)) owner.observer_.OnHealthChanged();
 }
 
 GroupLinks::GroupLinks(Runtime runtime, Observer& observer)

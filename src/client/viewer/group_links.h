@@ -108,6 +108,7 @@ class GroupLinks {
     size_t payload_byte_count = 0;        // Without the incomplete slice.
     size_t initial_byte_count = 0;        // When the connection was opened.
     bool is_fenced = false;               // Applies while probe_time is set.
+    bool is_redirected = false;           // The end of the connection is then no reason to exclude the slot.
     bool is_group_late = false;
     SlotMask suspected_slots = 0;   // As this node reports them.
     SlotMask dissenting_slots = 0;  // The nodes that name another process as this slot's holder.

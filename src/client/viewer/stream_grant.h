@@ -24,8 +24,29 @@ struct StreamGrant {
   std::optional<TimePoint> admission_time;
 };
 
-// Asks a head-end for a new grant for the same viewer, after nodes have rejected `ticket` as expired or stale.
-// kPermissionDenied and kNotFound end the stream; other errors are retried.
-using GrantRenewer = std::function<void(const std::string& ticket, Completion<StreamGrant> done)>;
+// What a viewer knows of its own position. It lets the stream move from a group that is unavailable.
+struct ViewerPosition {
+  Duration media_time{};  // The start of the unit that is playing.
+  // See proto::PositionVersion.
+  uint64_t epoch = 0;
+  uint64_t generation = 0;
+  uint64_t sequence = 0;
+};
+
+// It converts from and to its ticket, so a renewer may take only that. Its streams then wait for an unavailable group.
+struct GrantRequest {
+  // NOLINTBEGIN(google-explicit-constructor)
+  GrantRequest(std::string signed_ticket, std::optional<ViewerPosition> viewer_position = std::nullopt)
+      : ticket(std::move(signed_ticket)), position(viewer_position) {}
+  operator const std::string&() const { return ticket; }
+  // NOLINTEND(google-explicit-constructor)
+
+  std::string ticket;
+  std::optional<ViewerPosition> position;
+};
+
+// Asks a head-end for a new grant for the same viewer, after nodes have rejected the ticket as expired or stale, or
+// while too few of them answer. kPermissionDenied and kNotFound end the stream; other errors are retried.
+using GrantRenewer = std::function<void(const GrantRequest& request, Completion<StreamGrant> done)>;
 
 }  // namespace stripecast

@@ -41,6 +41,8 @@ class StreamObserver {
   virtual void OnUnitHedged(UnitIndex /*unit*/, SlotIndex /*late_slot*/) {}
   virtual void OnSlotExcluded(SlotIndex /*slot*/, std::string_view /*reason*/) {}
   virtual void OnSlotReturned(SlotIndex /*slot*/) {}
+  // The stream continues on a replica in `group`, to which all later slots refer.
+  virtual void OnMoved(GroupIndex /*group*/) {}
   // `byte_count` bytes of `unit` arrived twice or too early, or were corrupt.
   virtual void OnBytesDiscarded(UnitIndex /*unit*/, size_t /*byte_count*/, bool /*is_corrupt*/) {}
   // The stream has ended: it was revoked, resumed elsewhere or deleted, or playback needs a unit that the nodes have

@@ -38,8 +38,12 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
       observer_(observer),
       start_time_(grant.start_time),
       assembler_(state_.planner(), std::bind_front(&StreamSessionImpl::HandleDiscard, this)),
-      renewal_(loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this),
-               [this] { return !links_.is_suspended() && !links_.is_closed(); }),
+      renewal_(
+          loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this),
+          [this] { return !links_.is_suspended() && !links_.is_closed(); },
+          [this] {
+            return state_.GetPosition().value_or(ViewerPosition{start_time_, state_.ticket().resume_epoch()});
+          }),
       links_(runtime, *this),
       reporter_(loop_, state_, assembler_, links_),
       predictor_(state_, assembler_, links_, options.silence_timeout) {
@@ -121,6 +125,9 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
   } else if (message.has_subscribed()) {
     startup_.start_delay().HandleSubscription();
     HandleSubscribed(message.subscribed());
+  } else if (message.has_redirect()) {
+    // Posted, because it replaces the connection that is being read.
+    loop_.Post(lifetime_.Bind([this, redirect = message.redirect()] { renewal_.FollowRedirect(redirect); }));
   } else if (message.has_rejection()) {
     HandleRejection(DecodeError(message.rejection()));
   } else if (message.has_unit_failure() && message.unit_failure().generation() == state_.schedule().generation()) {
@@ -169,16 +176,28 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   }
 
   const bool is_new_group = ticket->group() != state_.ticket().group();
+  const bool is_move = is_new_group && state_.ticket().resume_epoch() != 0;
+  predictor_.RecordPartialSlices();
   state_.SetReplica(*ticket, scheme, assembler_.next_unit());
-  assembler_.Restart(assembler_.next_unit());
+  is_move ? assembler_.ChangeReplica() : assembler_.Restart(assembler_.next_unit());
   requester_.Reset();
+  if (is_move) requester_.Defer(0s);
   loss_time_ = TimePoint::max();
   timeline_request_count_ = 0;
   const bool is_opening = GetTimeline().unit_count() == 0;
   const Duration connect_delay = std::max(ticket->connect_delay_ms() * 1ms - options_.grant_age, Duration::zero());
-  links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & scheme.GetAllSlots(), is_new_group),
-                 is_opening ? grant->deferrable_slots : 0, is_opening ? connect_delay : 0ms);
+  const SlotMask unavailable_slots = exclusion_.Reset(grant->unavailable_slots & scheme.GetAllSlots(), is_new_group);
+  for (const auto& [unit, transfer] : assembler_.transfers()) {
+    if (assembler_.HasArrived(unit)) continue;
+    const UnitPlan plan = state_.planner().PlanUnit(unit);
+    state_.SetRequests(unit, {state_.PlanNewRequest(unit, plan.is_reconstructed, assembler_.GetReceivedLength(unit),
+                                                    unavailable_slots)});
+  }
+  if (is_move) links_.SetSuspended(false);
+  links_.Connect(grant->group, unavailable_slots, is_opening ? grant->deferrable_slots : 0,
+                 is_opening ? connect_delay : 0ms);
   hedging_.Restart();
+  if (is_move) observer_.OnMoved(ticket->group());
 }
 
 void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {

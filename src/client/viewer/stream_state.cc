@@ -160,6 +160,13 @@ proto::ViewerMessage StreamState::MakeMessage(TimePoint now) const {
   return message;
 }
 
+std::optional<ViewerPosition> StreamState::GetPosition() const {
+  if (position_.sequence() == 0) return std::nullopt;
+  // Nodes store a report's sequence plus one.
+  return ViewerPosition{timeline_.GetStartTime(position_.unit()), ticket_.resume_epoch(), position_.generation(),
+                        position_.sequence() + 1};
+}
+
 Duration StreamState::GetPlayhead(TimePoint now) const {
   const Duration elapsed = schedule_.state() == proto::Schedule::PLAYING ? now - playhead_time_ : Duration::zero();
   return std::min(Duration(schedule_.playhead_us()) + elapsed, timeline_.duration());

@@ -62,6 +62,8 @@ class StreamState {
 
   // Returns a message with the position and the schedule, apart from the units that have arrived.
   [[nodiscard]] proto::ViewerMessage MakeMessage(TimePoint now) const;
+  // Returns nullopt before the first SetPosition.
+  [[nodiscard]] std::optional<ViewerPosition> GetPosition() const;
   [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
   // Returns the earliest time at which the current schedule releases `unit`, or TimePoint::max() if it never does.
   [[nodiscard]] TimePoint GetReleaseTime(UnitIndex unit) const;

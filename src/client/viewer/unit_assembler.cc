@@ -31,6 +31,19 @@ void UnitAssembler::Restart(UnitIndex first_unit) {
   q_prefix_.clear();
 }
 
+void UnitAssembler::ChangeReplica() {
+  auto transfers = std::move(transfers_);
+  Restart(next_unit_);
+  // Each transfer begins within the earlier ones of its unit.
+  for (auto& [unit, transfer] : transfers) {
+    if (transfer.weights != PrefixWeights() || transfer.begin > GetReceivedLength(unit) || transfer.end == 0) continue;
+    transfer.sender = planner_.GetStoringSlot(unit);
+    transfer.is_receiving = false;
+    transfer.is_superseded = true;
+    transfers_.emplace(unit, std::move(transfer));
+  }
+}
+
 Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length) {
   const UnitIndex unit = slice.unit();
   SkipSlice(sender);

@@ -56,6 +56,9 @@ class UnitAssembler {
 
   // Forgets everything, and continues with `first_unit`.
   void Restart(UnitIndex first_unit);
+  // Call after the planner has changed to another replica. It keeps the bytes that need no prefix, which are the same
+  // on every replica, and ends their transfers.
+  void ChangeReplica();
 
   // Returns the memory for the `length` bytes of `slice`, or an empty buffer if the slice is of no use.
   Buffer BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length);

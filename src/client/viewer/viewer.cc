@@ -90,6 +90,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
   void OnUnitHedged(UnitIndex unit, SlotIndex late_slot) override { observer_.OnUnitHedged(unit, late_slot); }
   void OnSlotExcluded(SlotIndex slot, std::string_view reason) override { observer_.OnSlotExcluded(slot, reason); }
   void OnSlotReturned(SlotIndex slot) override { observer_.OnSlotReturned(slot); }
+  void OnMoved(GroupIndex group) override { observer_.OnMoved(group); }
   void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override {
     observer_.OnBytesDiscarded(unit, byte_count, is_corrupt);
   }

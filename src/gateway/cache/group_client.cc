@@ -28,6 +28,10 @@ SlotMask GroupClient::GetUnreachableSlots() const {
   return slots;
 }
 
+bool GroupClient::IsReadable() const {
+  return GetErasureScheme(config_).CanTolerate(GetUnreachableSlots() | suspected_slots_);
+}
+
 SlotMask GroupClient::UpdateExcludedSlots() {
   const ErasureScheme scheme = GetErasureScheme(config_);
   const SlotMask unreachable_slots = GetUnreachableSlots();

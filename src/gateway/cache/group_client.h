@@ -29,6 +29,8 @@ class GroupClient final : private NodeLink::Observer {
   [[nodiscard]] NodeLink& GetLink(SlotIndex slot) { return links_[slot]; }
   // Returns the slots that are down or silent.
   [[nodiscard]] SlotMask GetUnreachableSlots() const;
+  // Returns false if more slots are unreachable or suspected than the group has parities.
+  [[nodiscard]] bool IsReadable() const;
   // Returns the slots whose units are reconstructed: faulty ones, and those in their hold-down.
   SlotMask UpdateExcludedSlots();
 

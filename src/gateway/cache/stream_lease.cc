@@ -119,6 +119,7 @@ void StreamLease::HandleNotice(SlotIndex slot, const proto::WatchNotice& notice)
 
 void StreamLease::HandleFence(SlotIndex slot, const proto::WatchNotice& notice) {
   if (refusal_ && refusal_->code == ErrorCode::kPermissionDenied) return;
+  if (notice.has_redirect()) redirect_ = notice.redirect();
   if (notice.has_error()) {
     accepting_slots_ &= ~GetSlotBit(slot);
     refusing_slots_ |= GetSlotBit(slot);

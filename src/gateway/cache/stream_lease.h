@@ -43,7 +43,9 @@ class StreamLease {
   [[nodiscard]] const std::string& ticket() const { return ticket_; }
   // The latest error of a node that rejects the ticket now. kPermissionDenied is final.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
-  // The same for the latest durable report.
+  // Set once a node has named the group to which the stream has moved.
+  [[nodiscard]] const std::optional<proto::Redirect>& redirect() const { return redirect_; }
+  // The same as refusal() for the latest durable report.
   [[nodiscard]] const std::optional<Error>& position_refusal() const { return position_refusal_; }
   [[nodiscard]] bool is_served_elsewhere() const { return is_served_elsewhere_; }
   // The highest that a node has stated, and that report's state.
@@ -71,6 +73,7 @@ class StreamLease {
   SlotMask stale_slots_ = 0;  // Those that have ever answered kStaleTicket.
   std::optional<Error> refusal_;
   std::optional<Error> position_refusal_;
+  std::optional<proto::Redirect> redirect_;
   bool is_served_elsewhere_ = false;
   bool is_stored_as_paused_ = false;
   PositionVersion stored_version_;

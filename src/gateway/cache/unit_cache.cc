@@ -23,9 +23,9 @@ UnitCache::EvictionOrder::iterator UnitCache::RecordUse(const UnitKey& key, Unit
   return eviction_order_.emplace(use == UnitUse::kPending ? now + kPendingUseBonus : now, key);
 }
 
-bool UnitCache::HasUnit(const UnitKey& key) {
+bool UnitCache::HasUnit(const UnitKey& key, GroupIndex group) {
   const std::scoped_lock lock(mutex_);
-  return entries_.contains(key) || readers_.contains(key);
+  return entries_.contains(key) || readers_.contains(FetchKey(key, group));
 }
 
 Buffer UnitCache::FindUnit(const UnitKey& key, UnitUse use, TimePoint now) {
@@ -43,7 +43,7 @@ bool UnitCache::AwaitUnit(const UnitKey& key, Reader reader) {
     PostResult(reader.loop, std::move(reader.done), entry->second.data);
     return false;
   }
-  std::vector<Reader>& readers = readers_[key];
+  std::vector<Reader>& readers = readers_[FetchKey(key, reader.claim.group)];
   if (!readers.empty() && reader.claim.Outranks(readers.front().claim, reader.loop.Now())) {
     Reader& fetcher = readers.front();
     fetcher.claim = reader.claim;
@@ -53,13 +53,13 @@ bool UnitCache::AwaitUnit(const UnitKey& key, Reader reader) {
   return readers.size() == 1;
 }
 
-void UnitCache::CompleteFetch(const UnitKey& key, const Result<Buffer>& data, TimePoint now) {
+void UnitCache::CompleteFetch(const UnitKey& key, GroupIndex group, const Result<Buffer>& data, TimePoint now) {
   std::vector<Reader> readers;
   std::vector<Buffer> evicted_units;  // Freed outside the lock.
   {
     const std::scoped_lock lock(mutex_);
-    readers = std::move(readers_.extract(key).mapped());
-    if (data) {
+    readers = std::move(readers_.extract(FetchKey(key, group)).mapped());
+    if (data && !entries_.contains(key)) {
       entries_[key] = {*data, RecordUse(key, readers.back().use, now)};
       byte_count_ += data->size() + kEntryOverhead;
     }

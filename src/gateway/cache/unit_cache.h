@@ -11,6 +11,7 @@ namespace stripecast {
 // SourceLayout::content_id, a unit, and whether it is for a CDN. Nodes send those last, so no other playback may wait
 // for their fetches.
 using UnitKey = std::tuple<std::pair<TitleId, Checksum>, UnitIndex, bool>;
+using FetchKey = std::pair<UnitKey, GroupIndex>;
 
 // What a reader does with a unit, which decides how long it is worth keeping.
 enum class UnitUse : uint8_t {
@@ -33,14 +34,14 @@ class UnitCache {
 
   UnitCache(prometheus::Registry& metrics, size_t max_byte_count);
 
-  // Returns whether the unit is present or being fetched.
-  [[nodiscard]] bool HasUnit(const UnitKey& key);
+  // Returns whether the unit is present or being fetched from `group`.
+  [[nodiscard]] bool HasUnit(const UnitKey& key, GroupIndex group);
   // Returns an empty buffer unless the unit is present.
   Buffer FindUnit(const UnitKey& key, UnitUse use, TimePoint now);
-  // Posts the unit to `reader.done` when it is present. Returns true if nobody fetches it yet: the caller must then do
-  // so, and call CompleteFetch.
+  // Posts the unit to `reader.done` when it is present. Returns true if nobody fetches it from the reader's group
+  // yet: the caller must then do so, and call CompleteFetch. So no reader waits for another group, which may be down.
   bool AwaitUnit(const UnitKey& key, Reader reader);
-  void CompleteFetch(const UnitKey& key, const Result<Buffer>& data, TimePoint now);
+  void CompleteFetch(const UnitKey& key, GroupIndex group, const Result<Buffer>& data, TimePoint now);
 
  private:
   using EvictionOrder = std::multimap<TimePoint, UnitKey>;
@@ -62,7 +63,7 @@ class UnitCache {
   absl::node_hash_map<UnitKey, Entry> entries_;
   EvictionOrder eviction_order_;
   size_t byte_count_ = 0;
-  absl::node_hash_map<UnitKey, std::vector<Reader>> readers_;  // The first of each list fetches the unit.
+  absl::node_hash_map<FetchKey, std::vector<Reader>> readers_;  // The first of each list fetches the unit.
 };
 
 }  // namespace stripecast

@@ -40,7 +40,7 @@ UnitFetch::UnitFetch(std::shared_ptr<GroupClient> group, std::shared_ptr<const S
 
 void UnitFetch::RaiseClaim(FetchClaim claim) {
   if (!claim.Outranks(claim_, loop_.Now())) return;
-  if (claim.group != claim_.group || claim.seed != claim_.seed) claim.ticket = claim_.ticket;
+  if (claim.seed != claim_.seed) claim.ticket = claim_.ticket;
   claim_.ticket = std::move(claim.ticket);
   claim_.deadline = claim.deadline;
   start_time_ = loop_.Now();

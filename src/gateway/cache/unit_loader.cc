@@ -37,22 +37,24 @@ Task<Buffer> UnitLoader::ReadUnit(Request request) {
     const auto arrival =
         CallAsync<Buffer>([&](Completion<Buffer> done) { has_fetched = AwaitUnit(key, request, std::move(done)); });
     Result<Buffer> data = co_await arrival;
-    // Another reader's fetch may have failed for its ticket or its group.
+    // Another reader's fetch may have failed for its ticket.
     if (data || has_fetched) co_return data;
   }
 }
 
 bool UnitLoader::AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done) {
-  auto raise_claim = lifetime_.Bind([this, key](FetchClaim claim) {
-    if (const auto fetch = fetches_.find(key); fetch != fetches_.end()) fetch->second.RaiseClaim(std::move(claim));
+  const FetchKey fetch_key(key, request.claim.group);
+  auto raise_claim = lifetime_.Bind([this, fetch_key](FetchClaim claim) {
+    if (const auto fetch = fetches_.find(fetch_key); fetch != fetches_.end())
+      fetch->second.RaiseClaim(std::move(claim));
   });
   if (!cache_.AwaitUnit(key, {runtime_.loop, request.use, request.claim, std::move(done), std::move(raise_claim)}))
     return false;
   request.on_fetch();
-  fetches_.try_emplace(key, request.group, request.layout, request.unit, request.claim,
-                       [this, key](const Result<Buffer>& data) {
-                         fetches_.erase(key);
-                         cache_.CompleteFetch(key, data, runtime_.loop.Now());
+  fetches_.try_emplace(fetch_key, request.group, request.layout, request.unit, request.claim,
+                       [this, fetch_key](const Result<Buffer>& data) {
+                         fetches_.erase(fetch_key);
+                         cache_.CompleteFetch(fetch_key.first, fetch_key.second, data, runtime_.loop.Now());
                        });
   return true;
 }

@@ -30,8 +30,8 @@ class UnitLoader {
   [[nodiscard]] size_t CountConnections() const;
 
   // See UnitCache.
-  [[nodiscard]] bool HasUnit(const SourceLayout& layout, UnitIndex unit, bool is_for_cdn) const {
-    return cache_.HasUnit({layout.content_id, unit, is_for_cdn});
+  [[nodiscard]] bool HasUnit(const SourceLayout& layout, UnitIndex unit, bool is_for_cdn, GroupIndex group) const {
+    return cache_.HasUnit({layout.content_id, unit, is_for_cdn}, group);
   }
   // The caller must check its StreamLease before it passes the unit on. A fetch continues if the task is destroyed.
   Task<Buffer> ReadUnit(Request request);
@@ -49,7 +49,7 @@ class UnitLoader {
   UnitCache& cache_;
   std::string token_;
   std::map<GroupIndex, Group> groups_;
-  std::map<UnitKey, UnitFetch> fetches_;
+  std::map<FetchKey, UnitFetch> fetches_;
   Lifetime lifetime_;
 };
 

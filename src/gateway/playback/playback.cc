@@ -38,7 +38,7 @@ Playback::Playback(const PlaybackContext& context, proto::PlaybackClaims claims,
       url_quota_(url_quota),
       max_playbacks_per_url_(max_playbacks_per_url),
       waiter_(loop_),
-      access_(context, claims_, waiter_),
+      access_(context, claims_, waiter_, [this] { return positions_.GetPosition(); }),
       reader_(context, access_, waiter_, delivery_),
       positions_(loop_, claims_.resume_epoch(), access_, waiter_),
       use_time_(loop_.Now()) {}

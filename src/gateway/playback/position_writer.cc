@@ -6,6 +6,11 @@ namespace {
 // Longer than the gateway and a node take to batch and sync a position that is not durable.
 constexpr Duration kSyncDelay = 600ms;
 
+// The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
+Duration GetMediaTime(const PlayerReport& report, const Rendition& rendition) {
+  return rendition.ConvertToMediaTime(report.presentation_time) + 1ms;
+}
+
 }  // namespace
 
 bool PositionWriter::IsOutdated(const PlayerReport& report) const {
@@ -20,6 +25,24 @@ std::optional<PlayerState> PositionWriter::GetPlayerState() const {
   return latest_report_.transform([](const PlayerReport& report) { return report.state; });
 }
 
+std::optional<ViewerPosition> PositionWriter::GetPosition() const {
+  if (!latest_report_ || IsOutdated(*latest_report_)) return std::nullopt;
+  // Without the media, the position is approximate, so its version is just below that which the report will get.
+  ViewerPosition position{
+      .media_time = latest_report_->presentation_time,
+      .epoch = std::max(playback_epoch_, access_.lease() ? access_.lease()->stored_version().epoch : 0),
+      .generation = std::max(sent_generation_, access_.GetStoredGeneration()),
+      .sequence = 1};
+  if (latest_report_->sequence)
+    position.generation = GetReportVersion(playback_epoch_, *latest_report_->sequence).generation - 1;
+  if (access_.media()) {
+    const Rendition& rendition = access_.media()->GetTimingRendition();
+    position.media_time =
+        rendition.timeline.GetStartTime(rendition.timeline.FindUnit(GetMediaTime(*latest_report_, rendition)));
+  }
+  return position;
+}
+
 void PositionWriter::AddReport(const PlayerReport& report) {
   if (!latest_report_ || !report.Precedes(*latest_report_)) latest_report_ = report;
 }
@@ -27,8 +50,7 @@ void PositionWriter::AddReport(const PlayerReport& report) {
 Task<bool> PositionWriter::StoreLatestReport(RequestScope scope, const Rendition& rendition) {
   const PlayerReport report = *latest_report_;
   if (*report.is_aborted && !report.sequence) co_return MakeAbortError();
-  // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
-  const Duration media_time = rendition.ConvertToMediaTime(report.presentation_time) + 1ms;
+  const Duration media_time = GetMediaTime(report, rendition);
   const UnitIndex unit = rendition.timeline.FindUnit(media_time);
   // The disks would be two units behind if a unit ended before its first report is synced.
   const bool is_late =

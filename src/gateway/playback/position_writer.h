@@ -20,6 +20,8 @@ class PositionWriter {
   [[nodiscard]] bool IsOutdated(const PlayerReport& report) const;
   // Returns the state of the latest report that this gateway or the nodes have, if there is any.
   [[nodiscard]] std::optional<PlayerState> GetPlayerState() const;
+  // Returns that of this gateway's latest report, unless the nodes have shown a later one.
+  [[nodiscard]] std::optional<ViewerPosition> GetPosition() const;
   [[nodiscard]] const std::optional<PlayerReport>& latest_report() const { return latest_report_; }
 
   // Makes `report` the latest, unless it is outdated.

@@ -56,7 +56,8 @@ bool SegmentReader::ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) 
   if (video == nullptr || std::ranges::count(plan.equivalent_renditions, video->rendition) == 0) return false;
   const UnitIndex video_unit = video_units_->first;
   if (plan.first_unit >= video_unit + kMaxAudioLead) return false;
-  if (plan.first_unit < video_unit && !context_.units.HasUnit(*media.layouts.at(*video), plan.first_unit, is_for_cdn_))
+  if (plan.first_unit < video_unit &&
+      !context_.units.HasUnit(*media.layouts.at(*video), plan.first_unit, is_for_cdn_, access_.ticket().group()))
     return false;
   plan.units->source = *video;
   return true;
@@ -169,6 +170,12 @@ Task<> SegmentReader::AwaitOriginTurn(const RequestScope& scope, const Read& rea
 
 Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& media, FilePlan& plan,
                                           double bits_per_second) {
+  // `media` has the layout of one replica, and the fetches from an earlier group have cost this one nothing.
+  const GroupIndex group = access_.ticket().group();
+  if (std::exchange(group_, group) != group) paid_time_ = loop_.Now();
+  const auto make_move_error = [] {
+    return MakeError(ErrorCode::kStaleTicket, "the stream has moved to another group");
+  };
   Read read;
   if (plan.rendition == nullptr) {  // The one unit of a subtitle track.
     read = {.layout = media.layouts.at(plan.units->source),
@@ -188,6 +195,7 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
     if (plan.is_video) std::tie(video_units_, is_video_aborted_) = std::tie(plan.units, scope.is_aborted);
     const Result<> admitted = co_await turn;
     if (!admitted) co_return ForwardError(admitted);
+    if (access_.ticket().group() != group) co_return make_move_error();
   }
 
   const auto progress =
@@ -201,6 +209,7 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
     // The fence may have come from another node than the unit's sender.
     const std::optional<Error>& refusal = access_.lease()->refusal();
     if (refusal && refusal->code == ErrorCode::kPermissionDenied) co_return std::unexpected(*refusal);
+    if (access_.ticket().group() != group) co_return make_move_error();
     const Result<> woken = co_await waiter_.Wait(scope, "a unit of the segment has not arrived from the nodes");
     if (!woken) co_return ForwardError(woken);
   }

@@ -70,7 +70,8 @@ class SegmentReader {
   bool is_for_cdn_;
   double reserved_share_;
   TokenBucket reserved_seconds_;
-  TimePoint paid_time_;  // When the reservation will have paid for the cache misses so far.
+  std::optional<GroupIndex> group_;  // Of the last read.
+  TimePoint paid_time_;              // When the reservation will have paid for the cache misses so far.
   std::optional<Cursor> video_cursor_;
   std::optional<Cursor> audio_cursor_;
   std::optional<SourceUnits> video_units_;  // Of the latest request.

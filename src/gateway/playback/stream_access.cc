@@ -8,9 +8,13 @@ namespace {
 
 // After this time without a lease, a head-end is asked whether the nodes have moved.
 constexpr Duration kLeaseTimeout = 2s;
+// Likewise while too many nodes are down, which also holds until a new group's first connections are open.
+constexpr Duration kUnreadableGroupTimeout = 250ms;
 // Shorter than the time for which a group keeps new viewers out for a refused one.
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kMinRefreshInterval = 10s;
+// One request is repeated for up to half of this time.
+constexpr Duration kMoveRequestInterval = 30s;
 constexpr Duration kMediaRetryDelay = 250ms;
 
 bool HasRefusal(const StreamLease& lease, ErrorCode code) { return lease.refusal() && lease.refusal()->code == code; }
@@ -42,8 +46,9 @@ void AddGrantToClaims(const StreamGrant& grant, proto::PlaybackClaims& claims) {
   claims.set_group(group.SerializeAsString());
 }
 
-StreamAccess::StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter)
-    : context_(context), claims_(claims), waiter_(waiter) {}
+StreamAccess::StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter,
+                           std::function<std::optional<ViewerPosition>()> get_position)
+    : context_(context), claims_(claims), waiter_(waiter), get_position_(std::move(get_position)) {}
 
 void StreamAccess::AdoptGrant(const StreamGrant& grant) {
   is_ticket_for_stop_ = false;
@@ -55,11 +60,23 @@ void StreamAccess::AdoptGrant(const StreamGrant& grant) {
 void StreamAccess::OpenLease(std::string signed_ticket, const proto::GroupConfig& group) {
   auto ticket = ReadUnverifiedTicket(signed_ticket);
   if (!ticket || !GetErasureScheme(group).IsValid()) return;
+  // A redirect may have overtaken a head-end's response.
+  if (ticket->group() != ticket_.group() && ticket->resume_epoch() < ticket_.resume_epoch()) return;
   if (ticket->resume_epoch() != ticket_.resume_epoch()) media_.reset();
   ticket_ = std::move(*ticket);
   lease_ = std::make_shared<StreamLease>(context_.units.ConnectGroup(group), std::move(signed_ticket), hold_end_time_,
-                                         [this] { waiter_.NotifyAll(); });
+                                         [this] { HandleLeaseChange(); });
   waiter_.NotifyAll();
+}
+
+void StreamAccess::HandleLeaseChange() {
+  if (lease_->redirect()) context_.runtime.loop.Post(lifetime_.Bind([this] { FollowRedirect(); }));
+  waiter_.NotifyAll();
+}
+
+void StreamAccess::FollowRedirect() {
+  if (const std::optional<proto::Redirect> redirect = lease_->redirect())
+    OpenLease(redirect->ticket(), redirect->group());
 }
 
 void StreamAccess::DistrustTicket(const Error& error) {
@@ -125,16 +142,19 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
         cause = *renewal->error;
         if (cause.code == ErrorCode::kSupersededRequest)
           co_return MakeError(ErrorCode::kUnavailable, "the stream has stopped during the request");
-        const bool may_succeed = cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout ||
-                                 (cause.code == ErrorCode::kResourceExhausted && need.restart == Restart::kWithRetry &&
-                                  GetStoredGeneration() == 0);
+        const bool may_succeed =
+            cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout ||
+            (cause.code == ErrorCode::kResourceExhausted && need.restart == Restart::kWithRetry &&
+             GetStoredGeneration() == 0) ||
+            (cause.code == ErrorCode::kResourceExhausted && lease_ && !lease_->group()->IsReadable());
         if (!may_succeed) co_return std::unexpected(cause);
       }
       renewal.reset();
     }
     // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
-    const bool needs_headend = !lease_ || lease_->refusal() || is_for_stop_only() || awaits_grant() ||
-                               loop.Now() >= start_time + kLeaseTimeout;
+    const bool needs_headend =
+        !lease_ || lease_->refusal() || is_for_stop_only() || awaits_grant() ||
+        loop.Now() >= start_time + (lease_->group()->IsReadable() ? kLeaseTimeout : kUnreadableGroupTimeout);
     if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) {
       renewal = StartRenewal(need);
       renewal->abort_flags.push_back(scope.is_aborted);
@@ -157,11 +177,14 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
     const auto is_set = [](const AbortFlag& flag) { return flag->load(); };
     return !awaited || (!awaited->abort_flags.empty() && std::ranges::all_of(awaited->abort_flags, is_set));
   };
+  const std::optional<ViewerPosition> position = get_position_();
   const RenewalOptions options{.may_restart = need.restart != Restart::kNever,
                                .is_stopping = need.restart == Restart::kForStop,
                                .report_sequence = need.report_sequence,
                                .link_signed_unix_ms = GetSigningTime(claims_.link()),
-                               .is_aborted = is_aborted};
+                               .is_aborted = is_aborted,
+                               .position = position,
+                               .has_no_reports = !position && GetStoredGeneration() == 0};
   StreamApi(context_.headend)
       .RenewPlayback(StreamId{claims_.stream_id()}, claims_.resume_epoch(), options,
                      lifetime_.Bind([this, token = renewal_](const AdmissionResult& admission) {
@@ -176,9 +199,20 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
   return renewal;
 }
 
+void StreamAccess::RequestMove() {
+  const TimePoint now = context_.runtime.loop.Now();
+  const bool was_refused = refresh_ && refresh_->error && refresh_->error->code == ErrorCode::kResourceExhausted;
+  if (now < move_request_time_ + (was_refused ? kRenewalInterval : kMoveRequestInterval)) return;
+  move_request_time_ = now;
+  refresh_ = StartRenewal({});
+}
+
 void StreamAccess::RefreshTicket() {
   EventLoop& loop = context_.runtime.loop;
-  if (!lease_ || lease_->refusal() || loop.Now() < refresh_time_) return;
+  if (!lease_ || lease_->refusal()) return;
+  if (!lease_->group()->IsReadable()) return RequestMove();
+  move_request_time_ = TimePoint::min();
+  if (loop.Now() < refresh_time_) return;
   const uint32_t active_key_id = lease_->group()->active_key_id();
   const bool has_old_key = active_key_id != 0 && active_key_id != KeyRing::ReadKeyId(lease_->ticket());
   const bool is_old = loop.GetWallTime() + (kTicketLifetime / 2) > WallTime(ticket_.expiry_unix_s() * 1s);

@@ -12,7 +12,7 @@ namespace stripecast {
 void AddGrantToClaims(const StreamGrant& grant, proto::PlaybackClaims& claims);
 
 // A playback's current ticket, its lease and its media. It starts from the ticket in the playback's token, and needs a
-// head-end only once the nodes reject that. Not thread-safe.
+// head-end only once the nodes reject that without a redirect, or too few of them answer. Not thread-safe.
 class StreamAccess {
  public:
   // What a request may do if the stream has no reservation.
@@ -28,8 +28,10 @@ class StreamAccess {
     std::optional<uint64_t> report_sequence;  // The stream is not admitted again for an outdated report.
   };
 
-  // The referents must outlive the object. `waiter` is notified of each change.
-  StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter);
+  // The referents must outlive the object. `waiter` is notified of each change. `get_position` returns nullopt
+  // if the player has sent this gateway no report.
+  StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter,
+               std::function<std::optional<ViewerPosition>()> get_position);
 
   // Continues with the ticket of `grant`.
   void AdoptGrant(const StreamGrant& grant);
@@ -46,7 +48,8 @@ class StreamAccess {
 
   // See StreamLease::HoldStream. It also applies to later tickets.
   void HoldStream(TimePoint end_time);
-  // Renews a ticket that will soon expire or has an old key. Call it about once a second while the playback is in use.
+  // Renews a ticket that will soon expire, has an old key, or names a group that cannot be read. Call it about once a
+  // second while the playback is in use.
   void RefreshTicket();
 
   // Null until the first call of Authorize or Identify has a ticket. It changes with the ticket.
@@ -72,10 +75,15 @@ class StreamAccess {
   // Returns the renewal in progress, which ends once nobody keeps the result.
   std::shared_ptr<Renewal> StartRenewal(Need need);
   void OpenLease(std::string signed_ticket, const proto::GroupConfig& group);
+  void HandleLeaseChange();
+  void FollowRedirect();
+  // Asks a head-end for another replica, at intervals.
+  void RequestMove();
 
   const PlaybackContext& context_;
   const proto::PlaybackClaims& claims_;
   RequestWaiter& waiter_;
+  std::function<std::optional<ViewerPosition>()> get_position_;
   proto::Ticket ticket_;
   bool is_ticket_for_stop_ = false;  // See Restart::kForStop.
   std::shared_ptr<StreamLease> lease_;
@@ -85,6 +93,7 @@ class StreamAccess {
   std::weak_ptr<Renewal> renewal_;
   std::shared_ptr<Renewal> refresh_;
   TimePoint refresh_time_;
+  TimePoint move_request_time_ = TimePoint::min();
   Lifetime lifetime_;
 };
 

@@ -120,4 +120,12 @@ bool IsGroupAvailable(const ClusterView& cluster, GroupIndex group) {
               .IsReadQuorum(static_cast<SlotMask>(~(view->suspected_slots | view->unreachable_slots))));
 }
 
+bool IsGroupWritable(const ClusterView& cluster, GroupIndex group) {
+  if (!IsGroupAvailable(cluster, group)) return false;
+  const GroupView& view = *cluster.FindGroup(group);
+  return view.awaits_reports ||
+         GetQuorumPolicy(view.config)
+             .IsPositionWriteQuorum(static_cast<SlotMask>(~(view.suspected_slots | view.unreachable_slots)));
+}
+
 }  // namespace stripecast

@@ -59,5 +59,7 @@ std::vector<GroupIndex> ListIntendedMembers(const ClusterView& cluster);
 
 // Returns whether `group` exists, and the reports show a read quorum of its nodes.
 bool IsGroupAvailable(const ClusterView& cluster, GroupIndex group);
+// The same with a write quorum too, which is the larger one in a group of four or five.
+bool IsGroupWritable(const ClusterView& cluster, GroupIndex group);
 
 }  // namespace stripecast

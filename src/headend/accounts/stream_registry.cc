@@ -197,7 +197,7 @@ Task<> StreamRegistry::RetryReconciliation(proto::StreamRecord copy, proto::Stre
 }
 
 Task<proto::StreamRecord> StreamRegistry::SendOperation(StreamId id, proto::StreamOperation operation) {
-  const auto group = co_await ChooseCoordinator(id);
+  const auto group = co_await ChooseCoordinator(id, operation);
   if (!group) co_return ForwardError(group);
   operation.set_stream_id(std::to_underlying(id));
   co_return co_await router_.SendOperation(*group, std::move(operation));
@@ -209,17 +209,18 @@ Task<> StreamRegistry::ConfirmShardsAreBuilt() {
   co_return MakeError(ErrorCode::kUnavailable, "the account shards are being built, which needs every group; retry");
 }
 
-Task<GroupIndex> StreamRegistry::ChooseCoordinator(StreamId id) {
+Task<GroupIndex> StreamRegistry::ChooseCoordinator(StreamId id, const proto::StreamOperation& operation) {
   const ClusterView& cluster = context_.cluster;
   const std::optional<GroupIndex> home_group = GetHomeGroup(id);
   if (home_group) {
     const GroupView* view = IsGroupKnown(cluster, *home_group) ? ResolveGroup(cluster, *home_group) : nullptr;
-    if (view == nullptr || IsGroupAvailable(cluster, view->config.group())) co_return *home_group;
+    if (view == nullptr || CanPerformOperation(cluster, view->config.group(), operation)) co_return *home_group;
   }
   co_await shards_.WaitForMap(kAvailable);
   if (shards_.table() != nullptr) {
-    const HolderList holders = shards_.table()->ChooseQuorum(cluster, GetStreamShard(id));
-    if (!holders.empty()) co_return holders.front();
+    for (const GroupIndex holder : shards_.table()->ChooseQuorum(cluster, GetStreamShard(id))) {
+      if (CanPerformOperation(cluster, holder, operation)) co_return holder;
+    }
   }
   if (home_group) co_return *home_group;
   co_return MakeError(ErrorCode::kUnavailable, "no group of the account shard of stream {} is available", FormatId(id));

@@ -58,7 +58,7 @@ class StreamRegistry {
   Task<> ConfirmShardsAreBuilt();
 
  private:
-  Task<GroupIndex> ChooseCoordinator(StreamId id);
+  Task<GroupIndex> ChooseCoordinator(StreamId id, const proto::StreamOperation& operation);
   Task<ShardRead> AccessShards(std::map<ShardIndex, proto::AccessShards> requests, ShardConsistency consistency);
   Task<> WriteCopies(StreamRecordMap entries);
   Task<> RetryReconciliation(proto::StreamRecord copy, proto::StreamRecord revocation);
@@ -70,6 +70,12 @@ class StreamRegistry {
   std::unique_ptr<Timer> flush_timer_;
   TaskGroup tasks_;
 };
+
+// Returns whether the reports show enough nodes of `group` for `operation`. A group that can only be read still has the
+// exact positions, so only a renewal does without it.
+inline bool CanPerformOperation(const ClusterView& cluster, GroupIndex group, const proto::StreamOperation& operation) {
+  return operation.has_renew() ? IsGroupWritable(cluster, group) : IsGroupAvailable(cluster, group);
+}
 
 // The owner of a group copies each of its active streams this often.
 constexpr Duration kCopyInterval = 30s;

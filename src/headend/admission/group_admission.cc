@@ -22,11 +22,6 @@ constexpr Duration kCpuUpdateInterval = 250ms;
 constexpr Duration kOutageHoldDuration = 3s;
 constexpr double kMinOutageHoldLoad = 0.5;
 
-// Unlike GetFaultySlots, it omits the slots that only this head-end cannot reach.
-SlotMask GetFailedSlots(const GroupView& group) {
-  return group.suspected_slots | group.unrebuilt_slots | (group.awaits_reports ? 0 : group.silent_slots);
-}
-
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
 // the capacity that ending streams release, so new viewers must not take it.
 bool HasStartupBacklog(const GroupView& group) {
@@ -43,6 +38,10 @@ std::unexpected<Error> MakeRefusalError(const Refusal& refusal, std::string_view
 }
 
 }  // namespace
+
+SlotMask GetFailedSlots(const GroupView& group) {
+  return group.suspected_slots | group.unrebuilt_slots | (group.awaits_reports ? 0 : group.silent_slots);
+}
 
 GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum, Callback<StreamId> on_change)
     : context_(context),

@@ -12,6 +12,9 @@
 
 namespace stripecast {
 
+// Unlike GetFaultySlots, it omits the slots that only this head-end cannot reach.
+SlotMask GetFailedSlots(const GroupView& group);
+
 // Admits streams to one owned group. A ticket exists only after a write quorum has its record, so the next owner
 // recovers every reservation and a deposed owner admits no one. Completions may run inside the call. Not thread-safe.
 class GroupAdmission {
@@ -27,6 +30,7 @@ class GroupAdmission {
   // Performs StreamOperation.reserve. It replaces the reservation that the stream has here, which a failure keeps.
   void ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done);
 
+  [[nodiscard]] const ReservationTable& table() const { return table_; }
   // Returns null if the stream has no reservation here.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const { return table_.FindReservation(id); }
   // Passes the stream's reservation, which must exist, to a ticket with a new epoch. It needs no capacity.

@@ -35,6 +35,7 @@ struct Reservation {
   bool pauses_without_connection = false;
   bool is_cached = false;  // See CohortKey.
   bool is_cdn = false;     // It loads the group only through the OriginReservation.
+  int64_t admission_unix_us = 0;
 };
 
 struct ReplicaUsage {
@@ -67,6 +68,11 @@ class ReservationTable {
   [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
   // Returns null if the stream has none. Any change of the table invalidates the result.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
+
+  // Calls `visit(id, reservation)` for each, in no defined order. It must not change the table.
+  void VisitReservations(const auto& visit) const {
+    for (const auto& [id, entry] : entries_) visit(id, entry.reservation);
+  }
 
   // Adds or replaces a reservation without checking capacity, and restarts its expiry.
   void PutReservation(StreamId id, const Reservation& reservation);

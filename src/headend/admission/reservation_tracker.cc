@@ -73,7 +73,8 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
           .covered_replicas = std::move(covered_replicas),
           .pauses_without_connection = PausesWithoutConnection(record),
           .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0,
-          .is_cdn = ticket.delivery() == proto::Ticket::CDN};
+          .is_cdn = ticket.delivery() == proto::Ticket::CDN,
+          .admission_unix_us = ticket.admission_unix_us()};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,

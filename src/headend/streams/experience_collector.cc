@@ -20,6 +20,13 @@ void ExperienceCollector::FillStatus(proto::AdmissionStatus& status) const {
   status.set_recent_stall_count(recent_stalls_.GetCount(context_.loop.Now()));
 }
 
+void ExperienceCollector::ForgetStream(StreamId id) {
+  for (auto entry = entries_.lower_bound({std::to_underlying(id), std::numeric_limits<int64_t>::min()});
+       entry != entries_.end() && StreamId{entry->first.first} == id; ++entry) {
+    entry->second.mutable_experience()->set_has_ended(true);
+  }
+}
+
 void ExperienceCollector::PollNodes() {
   timer_->StartAfter(kExperiencePollInterval);
   if (!context_.catalog.IsLoaded()) return;

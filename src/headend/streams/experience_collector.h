@@ -16,6 +16,8 @@ class ExperienceCollector {
 
   // Sets stalled_viewers and recent_stall_count.
   void FillStatus(proto::AdmissionStatus& status) const;
+  // The stream has moved. Its viewer's reports are totals, so the other group's owner logs its whole record.
+  void ForgetStream(StreamId id);
 
  private:
   void PollNodes();

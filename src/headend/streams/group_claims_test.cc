@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/catalog_stamp.h"
@@ -118,7 +116,7 @@ TEST_F(GroupClaimsTest, AClaimantDoesNotServeAGroupThatItsOwnerMayHaveRemoved) {
   EXPECT_TRUE(ResumeStream(admission));
 }
 
-TEST_F(GroupClaimsTest, ExpectedFailureAClaimantServesADrainingGroupWhoseEarlierRemovalWasCancelled) {
+TEST_F(GroupClaimsTest, AClaimantServesADrainingGroupWhoseEarlierRemovalWasCancelled) {
   configs[0].set_is_draining(true);
   SetOwner(0, 0);
   const Admission admission = AdmitStream().value();
@@ -131,8 +129,7 @@ TEST_F(GroupClaimsTest, ExpectedFailureAClaimantServesADrainingGroupWhoseEarlier
   }
   catalog.is_etcd_reachable = false;
   PauseOwner();
-  const bool is_resumed = ResumeStream(admission).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_resumed), "is_resumed");
+  EXPECT_TRUE(ResumeStream(admission));
 }
 
 TEST_F(GroupClaimsTest, OperationsGoToTheHolderDirectly) {

@@ -15,6 +15,12 @@ constexpr Duration kFreezeTimeout = 30s;
 constexpr Duration kFailureReportDuration = 10s;
 constexpr Duration kConfirmationRetryDelay = 500ms;
 
+// A mark's number is its link_revocation_unix_ms, and limit_ballot is the highest cancelled one. Merges keep the
+// maximum of each.
+bool IsMarkActive(const proto::StreamRecord& mark) {
+  return std::cmp_greater(mark.link_revocation_unix_ms(), mark.limit_ballot());
+}
+
 }  // namespace
 
 PositionExporter::PositionExporter(StreamContext context, PositionQuorum& quorum, std::function<bool()> is_idle)
@@ -25,10 +31,10 @@ PositionExporter::PositionExporter(StreamContext context, PositionQuorum& quorum
       freeze_timer_(context.loop.CreateTimer([this] { ConfirmGroupRemains(); })),
       mark_timer_(context.loop.CreateTimer([this] { CheckRemovalMark(); })) {
   // The previous owner may have removed the group, and the catalog may lag behind the change of owner.
+  mark_timer_->StartAfter({});
   if (!context.cluster.FindGroup(group_)->config.is_draining()) return;
   is_frozen_ = may_be_removed_ = true;
   freeze_timer_->StartAfter({});
-  mark_timer_->StartAfter({});
 }
 
 Result<> PositionExporter::PrepareRemoval() {
@@ -117,10 +123,27 @@ proto::StreamRecord PositionExporter::MakeRemovalMark() const {
 
 void PositionExporter::StoreRemovalMark() {
   is_copying_ = true;
-  quorum_.WriteRecord(MakeRemovalMark(), pass_lifetime_.Bind([this](const Result<proto::StreamRecord>& written) {
+  const auto finish = [this](const Result<proto::StreamRecord>& written) {
     is_copying_ = false;
     has_final_copy_ = written.has_value();
     if (!written) last_failure_.emplace(context_.loop.Now(), written.error());
+  };
+  const auto write_mark = [this, finish](const Result<proto::StreamRecord>& stored) {
+    if (!stored) return finish(stored);
+    proto::StreamRecord mark = MakeRemovalMark();
+    mark.set_link_revocation_unix_ms(std::max(mark.link_revocation_unix_ms(), stored->link_revocation_unix_ms() + 1));
+    quorum_.WriteRecord(mark, pass_lifetime_.Bind(finish));
+  };
+  quorum_.ReadRecord(GetStreamId(MakeRemovalMark()), pass_lifetime_.Bind(write_mark));
+}
+
+void PositionExporter::CancelRemovalMark() {
+  quorum_.ReadRecord(GetStreamId(MakeRemovalMark()), mark_lifetime_.Bind([this](Result<proto::StreamRecord> mark) {
+    if (!mark) return mark_timer_->StartAfter(kConfirmationRetryDelay);
+    if (!IsMarkActive(*mark)) return;
+    mark->clear_may_be_stale();
+    mark->set_limit_ballot(mark->link_revocation_unix_ms());
+    quorum_.WriteRecord(*mark);
   }));
 }
 
@@ -129,7 +152,10 @@ void PositionExporter::CheckRemovalMark() {
   quorum_.ReadRecord(GetStreamId(MakeRemovalMark()),
                      mark_lifetime_.Bind([this](const Result<proto::StreamRecord>& mark) {
                        if (!mark || mark->may_be_stale()) return mark_timer_->StartAfter(kConfirmationRetryDelay);
-                       if (IsLinkRevocation(*mark)) return;
+                       if (IsMarkActive(*mark)) {
+                         may_be_removed_ = true;
+                         return freeze_timer_->StartAfter({});
+                       }
                        confirmation_lifetime_.Reset();
                        freeze_timer_->Cancel();
                        is_frozen_ = may_be_removed_ = false;
@@ -163,6 +189,8 @@ void PositionExporter::ConfirmGroupRemains() {
       return freeze_timer_->StartAfter(kConfirmationRetryDelay);
     }
     AbandonPass();
+    // Without `may_be_removed_`, this holder has let no removal go to etcd, and has found none of an earlier one.
+    if (is_frozen_ || may_be_removed_) CancelRemovalMark();
     is_frozen_ = may_be_removed_ = false;
   });
   may_be_removed_ ? context_.catalog.SettleUpdates(std::move(unfreeze)) : unfreeze(Result<>());

@@ -14,7 +14,7 @@ constexpr const char* kPositionCopyPhrase = "are being copied to group";
 //
 // A first pass copies everything while the group still serves. The records are then frozen, and a second pass copies
 // what has changed. A mark on the group's nodes then precedes the removal. A later holder starts frozen, until it finds
-// no mark or etcd confirms that the group was not removed. Not thread-safe.
+// no mark or etcd confirms that the group was not removed, which cancels the mark. Not thread-safe.
 class PositionExporter {
  public:
   // `is_idle` returns true if the group has no reservation and no operation in progress. `quorum` must outlive the
@@ -31,7 +31,9 @@ class PositionExporter {
   void StartPass(const proto::GroupConfig& successor, Duration max_age, Callback<> on_copied);
   [[nodiscard]] proto::StreamRecord MakeRemovalMark() const;
   void StoreRemovalMark();
-  // Unfreezes the group if no earlier holder has stored the mark.
+  // Call it once etcd has confirmed that no removal is in progress.
+  void CancelRemovalMark();
+  // Unfreezes the group if no earlier holder has left a mark. Otherwise it asks etcd.
   void CheckRemovalMark();
   // Records a failure if the group's nodes cannot catch up, since a pass would wait for them.
   Task<> CheckSourceIsCurrent();
@@ -54,7 +56,7 @@ class PositionExporter {
   std::unique_ptr<Timer> mark_timer_;
   Lifetime pass_lifetime_;
   Lifetime confirmation_lifetime_;
-  Lifetime mark_lifetime_;  // Of CheckRemovalMark.
+  Lifetime mark_lifetime_;  // Of CheckRemovalMark and CancelRemovalMark.
   TaskGroup source_check_;
 };
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "protocol/group_config.h"
+#include "protocol/viewer_config.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
@@ -207,7 +208,8 @@ std::vector<std::string> ListAddresses(const GroupView& view, SlotIndex first_sl
 }
 
 bool FencesTickets(const proto::StreamRecord& record) {
-  return record.viewer_epoch() > 1 || record.released_epoch() != 0 || record.is_revoked();
+  return record.viewer_epoch() > 1 || record.released_epoch() != 0 || record.is_revoked() ||
+         record.viewer().has_move_origin();
 }
 
 }  // namespace
@@ -260,6 +262,11 @@ void PositionQuorum::WriteRecord(const proto::StreamRecord& record, RecordComple
   SetUpdateTime(context_.loop.GetWallTime(), written);
   if (done) write_completions_.emplace_back(written, std::move(done));
   written.set_is_pointer(record.ticket().resume_epoch() != 0 && record.ticket().group() != fence_.group());
+  const GroupView* destination = context_.cluster.FindGroup(record.ticket().group());
+  if (record.viewer().has_move_origin() && written.is_pointer() && destination != nullptr &&
+      std::ranges::count(writes_.destination_groups(), record.ticket().group(), &proto::GroupConfig::group) == 0) {
+    *writes_.add_destination_groups() = MakeViewerConfig(destination->config, /*has_public_urls=*/true);
+  }
   ScheduleFlush();
 }
 
@@ -279,7 +286,8 @@ void PositionQuorum::FlushWrites() {
   writes_.set_needs_sync(!write_completions_.empty());
   const GroupView& view = *context_.cluster.FindGroup(fence_.group());
   const uint32_t group_size = view.config.slots_size();
-  const uint32_t write_quorum = GetQuorumPolicy(view.config).GetPositionWriteQuorum();
+  // With half of the nodes down, none can be suspected, so only the lack of a majority stops admissions at once.
+  const uint32_t write_quorum = std::max(GetQuorumPolicy(view.config).GetPositionWriteQuorum(), (group_size / 2) + 1);
   QuorumCounter counter(
       view.config, write_quorum,
       lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {

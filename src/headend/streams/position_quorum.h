@@ -29,7 +29,8 @@ class PositionQuorum {
   // owner can complete a write.
   void ReadReservedRecords(Completion<StreamRecordMap> done);
 
-  // Returns `record` when a write quorum has it on disk. If `done` is empty, the nodes sync it with their next commit.
+  // Returns `record` when a write quorum and a majority have it on disk. If `done` is empty, the nodes sync it with
+  // their next commit.
   void WriteRecord(const proto::StreamRecord& record, RecordCompletion done = nullptr);
 
  private:

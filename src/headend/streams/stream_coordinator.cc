@@ -50,6 +50,7 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
   if (operation.has_reserve())
     return tasks_.AddTask(
         ReportCompletion(AcceptReservation(std::move(*operation.mutable_reserve())), std::move(done)));
+  if (operation.has_fence()) return quorum_.WriteRecord(operation.fence(), std::move(done));
   const StreamId id{operation.stream_id()};
   const auto [queue, is_new] = queues_.try_emplace(id);
   if (queue->second.size() >= kMaxQueuedOperations) {
@@ -87,6 +88,10 @@ Task<> StreamCoordinator::ProcessQueue(StreamId id) {
     Operation& operation = queue.front().operation;
     Result<LocatedStream> stream = co_await locator_.LocateStream(operation);
     // The stream may point back here by then, so the operation leaves the queue first.
+    if (stream && stream->is_elsewhere && operation.has_move()) {
+      queue.front().done(std::move(stream->record));
+      continue;
+    }
     if (stream && stream->is_elsewhere) {
       tasks_.AddTask(ReportCompletion(FollowPointer(stream->record.ticket().group(), std::move(operation)),
                                       std::move(queue.front().done)));
@@ -174,6 +179,8 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
       result = co_await ReserveVersion(record, may_change_renditions);
       if (result && result->ticket().group() != group_) admission_.ReleaseStream(id, record.ticket().resume_epoch());
       co_return result;
+    case kMove:
+      co_return co_await MoveStream(std::move(record));
     case kRegister:
       co_return co_await RegisterGrant(std::move(record));
     case kReject:
@@ -208,11 +215,51 @@ Task<proto::StreamRecord> StreamCoordinator::RevokeStream(proto::StreamRecord re
   // Without it, the stream could continue from its copy while this group is unavailable.
   const auto registration = co_await registry_.RegisterStream(*written);
   if (!registration) co_return ForwardError(registration);
+  const Result<> fenced = co_await FenceOrigin(*written);
+  if (!fenced) co_return ForwardError(fenced);
   if (!registration->later_copy || registration->later_copy->ticket().group() == group_) co_return written;
   // Another group has just granted a ticket. The reconciliation may have to pass this group's queue, and so cannot be
   // awaited.
   registry_.QueueReconciliation(*registration->later_copy);
   co_return MakeError(ErrorCode::kUnavailable, "stream {} is moving; retry", FormatId(GetStreamId(record)));
+}
+
+Task<> StreamCoordinator::FenceOrigin(const proto::StreamRecord& record) {
+  const GroupIndex origin = record.viewer().move_origin().group();
+  // The origin's periodic copy has shown it the move by then.
+  const WallTime end_time = WallTime(Duration(record.ticket().admission_unix_us())) + (2 * kCopyInterval);
+  if (!record.viewer().has_move_origin() || origin == group_ || context_.loop.GetWallTime() > end_time ||
+      !IsGroupWritable(context_.cluster, origin)) {
+    co_return {};
+  }
+  Operation operation;
+  *operation.mutable_fence() = record;
+  const auto written = co_await router_.SendOperation(origin, std::move(operation));
+  co_return written ? Result<>() : ForwardError(written);
+}
+
+Task<proto::StreamRecord> StreamCoordinator::MoveStream(proto::StreamRecord record) {
+  // 1. Reserve the other replica. The viewer plays on meanwhile.
+  const StreamId id = GetStreamId(record);
+  const proto::MoveOrigin origin = record.viewer().move_origin();
+  const StreamRouter::EpochGuard guard = std::bind_front(&StreamCoordinator::GuardEpoch, this);
+  auto moved = co_await router_.ReserveOtherGroup(std::move(record), guard);
+  if (!moved || moved->ticket().group() == group_) co_return moved;
+
+  // 2. With the pointer, the nodes end the old ticket and give its viewer the new one.
+  moved = co_await WriteRecord(*moved);
+  if (!moved || origin.group() != group_) co_return moved;
+
+  // 3. They may have acknowledged a seek or a stop since the read. The shard passes that on.
+  auto stored = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
+  admission_.ReleaseStream(id, origin.resume_epoch());
+  if (!stored) co_return stored;
+  const bool has_stopped = stored->released_epoch() >= origin.resume_epoch();
+  if (!has_stopped && GetPositionVersion(*stored) <= GetPositionVersion(*moved)) co_return moved;
+  if (has_stopped) stored->set_released_epoch(std::max(stored->released_epoch(), moved->ticket().resume_epoch()));
+  const auto registered = co_await registry_.RegisterStream(*stored);
+  if (!registered) co_return ForwardError(registered);
+  co_return moved;
 }
 
 Task<proto::StreamRecord> StreamCoordinator::ReserveVersion(proto::StreamRecord record, bool may_change_renditions) {

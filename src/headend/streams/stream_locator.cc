@@ -16,6 +16,11 @@ uint64_t GetRequestLink(const Operation& operation) {
   return (operation.has_admit() ? operation.admit().viewer() : operation.resume().viewer()).link_id();
 }
 
+// Returns whether a renewal of the viewer of `copy` can do without the positions that only its group has.
+bool SuppliesPosition(const Operation::Renew& renew, const proto::StreamRecord& copy) {
+  return renew.has_position_us() || (renew.has_no_reports() && !HasPlayerReport(copy));
+}
+
 }  // namespace
 
 Task<> StreamLocator::ConfirmHolder(const proto::StreamRecord& record) {
@@ -26,8 +31,9 @@ bool StreamLocator::IsElsewhere(const proto::StreamRecord& record) const {
   return IsKnown(record) && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_;
 }
 
-bool StreamLocator::IsHolderAvailable(const proto::StreamRecord& record) const {
-  return IsGroupAvailable(context_.cluster, ResolveGroup(context_.cluster, record.ticket().group())->config.group());
+bool StreamLocator::IsHolderAvailable(const proto::StreamRecord& record, const Operation& operation) const {
+  return CanPerformOperation(context_.cluster, ResolveGroup(context_.cluster, record.ticket().group())->config.group(),
+                             operation);
 }
 
 Task<StreamRegistry::StreamCopy> StreamLocator::ReadCopy(const Operation& operation,
@@ -74,7 +80,7 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   record.clear_may_be_stale();
   Result<> confirmed = co_await ConfirmHolder(record);
   if (!confirmed) co_return ForwardError(confirmed);
-  stream.is_elsewhere = IsElsewhere(record) && IsHolderAvailable(record);
+  stream.is_elsewhere = IsElsewhere(record) && IsHolderAvailable(record, operation);
   const bool is_limit_check = operation.look_up().limit_ballot() != 0 && HasReservation(record, group_);
   if (stream.is_elsewhere || (is_limit_check && !stored->may_be_stale())) co_return stream;
 
@@ -89,15 +95,15 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   if (!confirmed) co_return ForwardError(confirmed);
   const bool is_final = IsKnown(copy->record) && !copy->record.is_pointer() &&
                         copy->record.ticket().resume_epoch() == record.ticket().resume_epoch();
-  const bool is_usable = is_final || operation.allows_stale_position();
+  const bool is_usable = is_final || operation.allows_stale_position() || SuppliesPosition(operation.renew(), record);
 
   // 3. The stream is in another group.
   if (IsElsewhere(record)) {
     const bool was_here = IsKnown(*stored) && !IsElsewhere(*stored);
     if (was_here) confirmed = co_await YieldStream(record);
     if (!confirmed) co_return ForwardError(confirmed);
-    stream.is_elsewhere = was_here || IsHolderAvailable(record) || !is_usable || !copy->completeness;
-    if (stream.is_elsewhere && !is_usable && !IsHolderAvailable(record) && !operation.has_reconcile()) {
+    stream.is_elsewhere = was_here || IsHolderAvailable(record, operation) || !is_usable || !copy->completeness;
+    if (stream.is_elsewhere && !is_usable && !IsHolderAvailable(record, operation) && !operation.has_reconcile()) {
       co_return MakeError(ErrorCode::kUnavailable,
                           "the exact position of stream {} is in group {}, which is unavailable; retry, or resume with "
                           "allow_stale_position from about {} s",

@@ -14,8 +14,9 @@ struct LocatedStream {
 // Finds the current state of a stream for the owner of one group.
 //
 // It merges the group's record with the copy in the stream's account shard, which names the group of the latest ticket.
-// If that group is unavailable or lost, the copy replaces its record, provided that it is final or the operation allows
-// a stale position. When the group returns, the same merge shows its owner that the stream has left. Not thread-safe.
+// If that group is unavailable or lost, the copy replaces its record, provided that it is final, the viewer supplies
+// its position, or the operation allows a stale one. When the group returns, the same merge shows its owner that the
+// stream has left. Not thread-safe.
 class StreamLocator {
  public:
   // The referents must outlive this object.
@@ -37,7 +38,8 @@ class StreamLocator {
   // The next two require it.
   Task<> ConfirmHolder(const proto::StreamRecord& record);
   [[nodiscard]] bool IsElsewhere(const proto::StreamRecord& record) const;
-  [[nodiscard]] bool IsHolderAvailable(const proto::StreamRecord& record) const;
+  [[nodiscard]] bool IsHolderAvailable(const proto::StreamRecord& record,
+                                       const proto::StreamOperation& operation) const;
   // `record` is this group's.
   Task<StreamRegistry::StreamCopy> ReadCopy(const proto::StreamOperation& operation, const proto::StreamRecord& record);
   // Returns the error for a stream of which neither this group nor `copy` has a record.

@@ -36,6 +36,14 @@ void KeepRendition(uint32_t rendition, std::vector<proto::Ticket>& candidates) {
   std::erase_if(candidates, [rendition](const proto::Ticket& candidate) { return candidate.rendition() != rendition; });
 }
 
+// A player may request anything that its playlists name.
+bool CoversAll(const proto::Ticket& ticket, const proto::Ticket& origin) {
+  const auto is_covered = [&](const proto::CoveredRendition& lower) {
+    return !IsAdaptive(origin) || SelectRendition(ticket, lower.rendition()).has_value();
+  };
+  return ticket.track_mask() == origin.track_mask() && std::ranges::all_of(origin.lower_renditions(), is_covered);
+}
+
 bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
   return title != nullptr && FindCurrentVersion(*title) != nullptr &&
@@ -193,6 +201,35 @@ Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord 
   if (candidates.tickets.empty())
     co_return MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title.name());
   co_return candidates;
+}
+
+Task<proto::StreamRecord> StreamRouter::ReserveOtherGroup(proto::StreamRecord record, EpochGuard guard) {
+  const proto::Ticket origin = record.ticket();
+  Error error{ErrorCode::kUnavailable,
+              fmt::format("stream {} cannot move from group {}: no other available group has its title version; start "
+                          "the group's nodes, and keep more copies with `stripecast titles prepare --replicas`",
+                          FormatId(GetStreamId(record)), origin.group())};
+  if (!IsCurrentVersion(context_.catalog, origin)) co_return std::unexpected(error);
+  const auto listed = co_await ListCandidates(record, /*may_downgrade=*/false, /*may_be_partial=*/true);
+  if (!listed) co_return std::unexpected(error);
+  Operation operation;
+  proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = std::move(record)).mutable_ticket();
+  for (const proto::Ticket& candidate : listed->tickets) {
+    const GroupView* view = context_.cluster.FindGroup(candidate.group());
+    if (candidate.group() == origin.group() || view == nullptr || !view->IsReadable() || !CoversAll(candidate, origin))
+      continue;
+    const uint64_t epoch = GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime());
+    ticket = candidate;
+    ticket.set_resume_epoch(epoch);
+    const Result<> guarded = co_await guard(ticket);
+    if (!guarded) co_return ForwardError(guarded);
+    auto reserved = co_await SendOperation(ticket.group(), operation);
+    if (reserved || reserved.error().code == ErrorCode::kPermissionDenied) co_return reserved;
+    if (error.code == ErrorCode::kResourceExhausted) continue;
+    error = std::move(reserved.error());
+    if (error.code != ErrorCode::kResourceExhausted) error.code = ErrorCode::kUnavailable;
+  }
+  co_return std::unexpected(error);
 }
 
 Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,

@@ -32,6 +32,11 @@ class StreamRouter {
   // `guard` may be empty only for a stream that has no id yet.
   Task<proto::StreamRecord> ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard);
 
+  // As ReserveStream, on a replica in another of the least loaded groups that has all of the ticket's tracks or
+  // renditions. Any failure but a revocation is kUnavailable or kResourceExhausted, since the stream can stay in its
+  // group.
+  Task<proto::StreamRecord> ReserveOtherGroup(proto::StreamRecord record, EpochGuard guard);
+
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
   // their absence proves nothing. It must precede kNotFound, which ends a stream.
   Task<> ConfirmCatalog();

@@ -23,6 +23,7 @@ namespace {
 using Operation = proto::StreamOperation;
 
 constexpr Duration kMaxRequestAge = 1h;
+constexpr Duration kMaxPosition = 10'000'000s;
 
 // Fails if the client has left, because a request that a pause of this process has delayed must evict no viewer.
 template <typename Request>
@@ -356,6 +357,13 @@ Task<proto::StreamRecord> StreamRoutes::RenewStream(ApiCall call) {
   if (request->needs_new_replicas()) renew.set_scope(Operation::Renew::REPLICAS);
   renew.set_is_stopping(request->is_stopping());
   renew.set_issue_unix_ms(request->link_signed_unix_ms());
+  if (request->position_s() < 0 || request->position_s() > ToSeconds(kMaxPosition)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the field \"position_s\" is {}; expected seconds from 0 to {}",
+                        request->position_s(), kMaxPosition / 1s);
+  }
+  if (request->has_position_s()) renew.set_position_us(FromSeconds(request->position_s()).count());
+  if (request->has_position_version()) *renew.mutable_position_version() = request->position_version();
+  renew.set_has_no_reports(request->has_no_reports());
   if (request->has_stopped_epoch()) renew.set_stopped_epoch(request->stopped_epoch());
   if (request->has_report_sequence()) renew.set_report_sequence(request->report_sequence());
   co_return co_await SendForPath(call, operation);

@@ -8,6 +8,7 @@
 #include "headend/streams/hint_store.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
+#include "headend/streams/stream_evacuator.h"
 #include "headend/streams/stream_routes.h"
 #include "protocol/group_config.h"
 
@@ -35,6 +36,7 @@ struct SharedServices {
   ShardClient& shards;
   StreamRegistry& registry;
   StreamLimiter& limiter;
+  StreamRouter::Executor execute;
 };
 
 // The state of one group for one term of ownership, or one claim.
@@ -45,6 +47,8 @@ struct OwnedGroup {
         copier(context, services.registry, quorum),
         admission(context, quorum, std::bind_front(&PositionCopier::ScheduleCopy, &copier)),
         coordinator(context, services.router, services.registry, services.limiter, quorum, admission, copier),
+        evacuator(context, group, admission, services.execute,
+                  std::bind_front(&ExperienceCollector::ForgetStream, &experience)),
         mover(context, services.shards, group),
         balancer(context, services.shards, quorum),
         limit_checks(services.limiter.CheckAccountsOfGroup(group)),
@@ -62,6 +66,7 @@ struct OwnedGroup {
   PositionCopier copier;
   GroupAdmission admission;
   StreamCoordinator coordinator;
+  StreamEvacuator evacuator;
   ShardMover mover;
   ShardBalancer balancer;
   Task<> limit_checks;
@@ -131,8 +136,10 @@ class StreamServiceImpl final : public StreamService {
     if (auto ended = groups_.extract(index)) completions = std::move(ended.mapped().completions);
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
     if (!claim_number) return;
-    groups_.try_emplace(index, context_, store_, SharedServices{peers_, router_, shards_, registry_, limiter_}, index,
-                        *claim_number);
+    groups_.try_emplace(index, context_, store_,
+                        SharedServices{peers_, router_, shards_, registry_, limiter_,
+                                       std::bind_front(&StreamServiceImpl::ExecuteOperation, this)},
+                        index, *claim_number);
   }
 
   void ExchangeHints(const proto::ExchangeHints& request, const RpcResponder& responder) {

@@ -111,7 +111,10 @@ class GrantDecision {
     }
 
     is_stopping_ = renew.is_stopping();
+    if (ticket_.group() != owner_.group) AdoptPosition(renew);
     ChooseReservation(/*needs_other=*/renew.scope() >= Operation::Renew::REPLICAS);
+    // Only an unavailable group leaves an active stream to another one.
+    if (!is_restart && ticket_.group() != owner_.group) reservation_action_ = kMove;
     if (renew.scope() == Operation::Renew::EXPIRY) {
       const bool is_other_holder = viewer_.has_several_holders() && !IsAdaptive(ticket_) && record_.sequence() > 0 &&
                                    renew.resume_epoch() < ticket_.resume_epoch();
@@ -122,7 +125,31 @@ class GrantDecision {
     return Grant(Succession::kSameViewer);
   }
 
+  Transition Move() {
+    if (record_.is_revoked()) return {{kRevoke}, std::move(record_)};
+    // The viewer may have left since the owner chose its stream.
+    if (owner_.reservation == nullptr || !HasReservation(record_, owner_.group) || viewer_.is_stopping() ||
+        owner_.reservation->resume_epoch != ticket_.resume_epoch()) {
+      return {{}, std::move(record_)};
+    }
+    reservation_action_ = kMove;
+    return Grant(Succession::kSameViewer);
+  }
+
  private:
+  // The viewer's position replaces that of the shard's copy, unless the copy has a later report.
+  void AdoptPosition(const Operation::Renew& renew) {
+    PositionVersion version = PositionVersion::FromProto(renew.position_version());
+    version.epoch = std::min(version.epoch, ticket_.resume_epoch());
+    if (!renew.has_position_version()) {
+      version = GetPositionVersion(record_);
+      ++version.sequence;
+    }
+    if (!renew.has_position_us() || version <= GetPositionVersion(record_)) return;
+    record_.set_position_us(renew.position_us());
+    SetPositionVersion(version, record_);
+  }
+
   [[nodiscard]] std::string FormatStreamId() const { return FormatId(GetStreamId(record_)); }
 
   // A loader holds no XOR of earlier units, so its reconstructions cost more than such a ticket has reserved.
@@ -186,7 +213,13 @@ class GrantDecision {
     const bool is_new_viewer = succession == Succession::kNewViewer;
     const bool continues_playback = !is_new_viewer && reservation_action_ != kReadmit;
     // A pause outlasts a takeover, which any request for a playlist can cause.
-    if (!continues_playback || !PausesWithoutConnection(record_)) record_.clear_is_paused();
+    const bool is_move = reservation_action_ == kMove;
+    if (!is_move && (!continues_playback || !PausesWithoutConnection(record_))) record_.clear_is_paused();
+    viewer_.clear_move_origin();
+    if (is_move) {
+      viewer_.mutable_move_origin()->set_group(ticket_.group());
+      viewer_.mutable_move_origin()->set_resume_epoch(ticket_.resume_epoch());
+    }
     if (!continues_playback) record_.clear_download_state();
     // The position keeps its version, so that this copy cannot replace a position that was reported after the read.
     GetPositionVersion(record_).ToProto(*record_.mutable_position_version());
@@ -242,6 +275,8 @@ Result<Transition> DecideTransition(proto::StreamRecord record, const Operation&
       return GrantDecision(std::move(record), owner).Resume(operation.resume());
     case Operation::kRenew:
       return GrantDecision(std::move(record), owner).Renew(operation.renew());
+    case Operation::kMove:
+      return GrantDecision(std::move(record), owner).Move();
     case Operation::kReconcile:
       if (!record.is_revoked()) return Transition{{}, std::move(record)};
       return Transition{{kRevoke}, std::move(record)};

@@ -10,7 +10,8 @@
 //
 // A stream is unknown, active (its latest ticket has a reservation), stopped or revoked, which is final. An admission,
 // a resume or a renewal gives an active stream its ticket again, or one with a later epoch, and gives a stopped stream
-// a new reservation. Only an admission or a resume starts a new viewer, which ends the previous one for good.
+// a new reservation. A move gives an active stream's viewer a reservation in another group. Only an admission or a
+// resume starts a new viewer, which ends the previous one for good.
 namespace stripecast {
 
 enum class StreamAction : uint8_t {
@@ -24,6 +25,7 @@ enum class StreamAction : uint8_t {
   kAdmit,            // Writes and registers it with a new epoch and a reservation on any replica of its title version.
   kReadmit,          // As kAdmit, for a stream that has stopped.
   kReplace,          // As kAdmit. Only then does it release a reservation that the new ticket does not use.
+  kMove,             // As kReplace, in another group and with the same tracks. The old nodes redirect the viewer.
   kRegister,         // Copies it to its account shard. Runs kRevoke and kReject if that has a revocation for it.
   kReject,           // Fails the operation, because the stream's URL or account is revoked.
 };
@@ -45,7 +47,7 @@ struct OwnerState {
 };
 
 // `record` is the group's copy, as a quorum has it; its resume epoch is 0 if the stream is unknown. `operation` is
-// not `reserve`, which reads no record. An error changes nothing.
+// neither `reserve` nor `fence`, which read no record. An error changes nothing.
 Result<Transition> DecideTransition(proto::StreamRecord record, const proto::StreamOperation& operation,
                                     const OwnerState& owner);
 

@@ -119,6 +119,20 @@ std::vector<Case> ListCases() {
       {"TakeoverForOtherReplicas", "ticket { link_id: 8 } is_paused: true",
        "renew { resume_epoch: 90 scope: REPLICAS }", replacement, "is_paused: true"},
 
+      {"Move", "is_paused: true", "move {}", Actions{kMove},
+       "is_paused: true viewer_epoch: 90 viewer { move_origin { resume_epoch: 100 } }"},
+      {"MoveOfStoppedStream", stopped, "move {}", Actions{}},
+      {"MoveWithoutReservation", "", "move {}", Actions{}, "", 0},
+      {"MoveOfRevokedStream", "ticket { link_id: 66 }", "move {}", Actions{kRevoke}},
+      {"RenewalFromUnavailableGroup", "ticket { group: 1 } sequence: 3",
+       "renew { resume_epoch: 90 position_us: 9 position_version { epoch: 100 sequence: 4 } }", Actions{kMove},
+       "position_us: 9 viewer { move_origin { group: 1 resume_epoch: 100 } }", 0},
+      {"DelayedRenewalFromUnavailableGroup", "ticket { group: 1 } generation: 1",
+       "renew { resume_epoch: 90 position_us: 9 position_version { epoch: 100 sequence: 4 } }", Actions{kMove},
+       "position_us: 7", 0},
+      {"FencedRenewalFromUnavailableGroup", "ticket { group: 1 }", "renew { resume_epoch: 80 position_us: 9 }",
+       fail(kPermissionDenied), "", 0},
+
       {"ReconcileWithoutRevocation", "", "reconcile {}", Actions{}},
       {"ReconcileRevokedStream", "is_revoked: true", "reconcile {}", Actions{kRevoke}},
   };

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "auth/credentials.h"
-#include "node/push/subscription.h"
 #include "protocol/gateway_lease.h"
+#include "protocol/viewer_config.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -78,10 +78,7 @@ Result<> GatewayConnection::GrantLease(uint64_t id) {
   lease.set_is_group_late(delivery_.load_monitor.group_load().is_late);
   lease.mutable_view()->set_active_key_id(delivery_.node.keys.active_key_id);
   lease.mutable_view()->set_suspected_slots(delivery_.membership.GetSuspectedSlots());
-  const proto::GroupConfig& full_config = delivery_.membership.GetGroupConfig();
-  proto::GroupConfig config = MakeViewerConfig(full_config);
-  for (int slot = 0; slot < config.slots_size(); ++slot)  // For segment maps.
-    config.mutable_slots(slot)->set_public_url(full_config.slots(slot).public_url());
+  const proto::GroupConfig config = MakeViewerConfig(delivery_.membership.GetGroupConfig(), /*has_public_urls=*/true);
   if (const std::string bytes = config.SerializeAsString(); std::exchange(announced_config_, bytes) != bytes)
     *lease.mutable_view()->mutable_config() = config;
   lease_end_time_ = loop_.Now() + kGatewayLeaseDuration;
@@ -147,8 +144,11 @@ void GatewayConnection::UpdateFence(uint64_t watch_id) {
   if (watch.deferred_update) return;
   const Result<> checked = CheckWatch(watch);
   const ErrorCode code = checked ? ErrorCode{} : checked.error().code;
-  if (std::exchange(watch.announced_code, code) != code)
-    SendNotice(MakeNotice(watch_id, proto::WatchNotice::FENCE, checked));
+  if (std::exchange(watch.announced_code, code) == code) return;
+  proto::WatchNotice notice = MakeNotice(watch_id, proto::WatchNotice::FENCE, checked);
+  if (auto redirect = code == ErrorCode::kStaleTicket ? delivery_.positions.FindRedirect(watch.ticket) : std::nullopt)
+    *notice.mutable_redirect() = std::move(*redirect);
+  SendNotice(std::move(notice));
 }
 
 void GatewayConnection::HoldStream(Watch& watch, Duration duration) {

@@ -64,6 +64,7 @@ void PositionReplica::AddMethods() {
 
 void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
   if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  for (const proto::GroupConfig& config : request.destination_groups()) destination_groups_[config.group()] = config;
   std::vector<StreamId> revoked_ids;
   for (const proto::StreamRecord& record : request.records()) {
     store_.log().MergeRecord(record);

@@ -50,6 +50,12 @@ class PositionReplica {
   // See PositionService.
   [[nodiscard]] TimePoint GetLeaseEndTime() const { return leases_.GetEndTime(); }
 
+  // Returns null unless the owner has written the pointer of a move to `group` since this node started.
+  [[nodiscard]] const proto::GroupConfig* FindDestinationGroup(GroupIndex group) const {
+    const auto config = destination_groups_.find(group);
+    return config == destination_groups_.end() ? nullptr : &config->second;
+  }
+
   // Declares the record of `id` current, because its viewer has just reported its position.
   void ConfirmRecord(StreamId id) {
     if (!has_caught_up_) confirmed_ids_.insert(id);
@@ -101,6 +107,7 @@ class PositionReplica {
   std::set<StreamId> confirmed_ids_;  // The records that are current although the node has not caught up.
   std::unique_ptr<Timer> mark_timer_;
   std::map<uint64_t, PositionImporter> imports_;  // By the source's group id.
+  std::map<GroupIndex, proto::GroupConfig> destination_groups_;
   TaskGroup shard_accesses_;
   Lifetime lifetime_;
 };

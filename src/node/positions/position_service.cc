@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "auth/credentials.h"
 #include "auth/ticket_renditions.h"
 #include "auth/track_mask.h"
 #include "node/positions/position_replica.h"
@@ -67,11 +68,21 @@ Result<> CheckUnitTicket(const proto::StreamRecord& record, const proto::Ticket&
   return is_reserved ? Result<>() : checked;
 }
 
+// A takeover has fenced the earlier tickets of a subscription. Those of unit requests stay valid; see CheckUnitTicket.
+bool MayFollowMove(const proto::StreamRecord& record, const proto::Ticket& ticket) {
+  const proto::Ticket& successor = record.ticket();
+  return record.viewer().has_move_origin() && !record.viewer().has_ticket_epoch() &&
+         CheckViewerEpoch(record, ticket.resume_epoch()) && successor.group() != ticket.group() &&
+         HasReservation(record, successor.group()) && successor.replica_id() != 0 &&
+         (IsAdaptive(ticket) || record.viewer().move_origin().resume_epoch() == ticket.resume_epoch());
+}
+
 class PositionServiceImpl final : public PositionService {
  public:
   PositionServiceImpl(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
                       Completion<> on_opened)
       : loop_(context.runtime.loop),
+        keys_(context.keys),
         membership_(membership),
         replica_(
             context, membership, stamp, [this](StreamId id) { EvictFencedViewers(id); }, [this] { EvictAllViewers(); }),
@@ -182,6 +193,21 @@ class PositionServiceImpl final : public PositionService {
   [[nodiscard]] const proto::StreamRecord* FindRecord(StreamId id) const override {
     const PositionLog::EntryHandle entry = log_.FindEntry(id);
     return entry ? &entry->record : nullptr;
+  }
+
+  [[nodiscard]] std::optional<proto::Redirect> FindRedirect(const proto::Ticket& ticket) const override {
+    const proto::StreamRecord* record = FindRecord(StreamId{ticket.stream_id()});
+    if (record == nullptr || !MayFollowMove(*record, ticket)) return std::nullopt;
+    const proto::GroupConfig* group = replica_.FindDestinationGroup(record->ticket().group());
+    if (group == nullptr) return std::nullopt;
+    proto::Ticket successor = record->ticket();
+    if (!IsAdaptive(successor)) successor.clear_lower_renditions();
+    successor.set_delivery(ticket.delivery());
+    successor.set_expiry_unix_s(ticket.expiry_unix_s());
+    proto::Redirect redirect;
+    redirect.set_ticket(SignTicket(keys_, successor));
+    *redirect.mutable_group() = *group;
+    return redirect;
   }
 
   void SetFenceObserver(FenceObserver* observer) override {
@@ -353,6 +379,7 @@ class PositionServiceImpl final : public PositionService {
   }
 
   EventLoop& loop_;
+  const KeyRing& keys_;
   const Membership& membership_;
   PositionReplica replica_;
   PositionLog& log_;

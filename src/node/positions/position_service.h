@@ -8,6 +8,7 @@
 #include "node/node_context.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/stream_record.h"
+#include "protocol/viewer.pb.h"
 
 namespace stripecast {
 
@@ -97,6 +98,9 @@ class PositionService {
   virtual void RecordPlayerReport(const proto::Ticket& ticket, PositionReport report, Completion<> on_durable) = 0;
   // Returns null unless the record is in memory. Any change invalidates the result.
   [[nodiscard]] virtual const proto::StreamRecord* FindRecord(StreamId id) const = 0;
+
+  // Returns the successor of `ticket`, which has a valid signature, if its stream has just moved to another group.
+  [[nodiscard]] virtual std::optional<proto::Redirect> FindRedirect(const proto::Ticket& ticket) const = 0;
 
   // `observer` may be null.
   virtual void SetFenceObserver(FenceObserver* observer) = 0;

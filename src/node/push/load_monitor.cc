@@ -107,6 +107,7 @@ void LoadMonitor::Update() {
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
   data_path_.disk_scheduler().SetSlackUse(ChooseSlackUse(load, loads.size()));
   if (!FindSheddingTime()) shedding_start_time_ = now;
+  lowest_cutoff_ = std::min(FindSheddingTime() ? lowest_cutoff_ : kNoCutoff, group_load_.admission_cutoff);
   if (group_load_.admission_cutoff != kNoCutoff || (group_load_.is_late && FindSheddingTime())) shedding_time_ = now;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
     if (!HasSlot(group_load_.serving_slots, slot)) fault_times_[slot] = now;

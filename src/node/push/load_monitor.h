@@ -28,6 +28,8 @@ class LoadMonitor {
   [[nodiscard]] bool HasStartupBacklog() const;
   // Returns when the group last shed load or was late because of that, if that was recently.
   [[nodiscard]] std::optional<TimePoint> FindSheddingTime() const;
+  // Returns the lowest admission cutoff since the group began to shed load, for as long as FindSheddingTime succeeds.
+  [[nodiscard]] AdmissionTime lowest_cutoff() const { return lowest_cutoff_; }
 
  private:
   void Update();
@@ -55,6 +57,7 @@ class LoadMonitor {
   TimePoint slow_link_end_time_;
   TimePoint shedding_start_time_;
   std::optional<TimePoint> shedding_time_;
+  AdmissionTime lowest_cutoff_ = kNoCutoff;
   std::array<TimePoint, kMaxGroupSize> fault_times_{};
   std::array<TimePoint, kMaxGroupSize> unreachable_times_{};
   std::unique_ptr<Timer> timer_;

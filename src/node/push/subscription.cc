@@ -1,5 +1,6 @@
 #include "node/push/subscription.h"
 
+#include "protocol/viewer_config.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -19,15 +20,6 @@ constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
 constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
 
 }  // namespace
-
-proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config) {
-  proto::GroupConfig viewer_config;
-  viewer_config.set_group(config.group());
-  viewer_config.set_version(config.version());
-  viewer_config.set_parity_count(config.parity_count());
-  for (const auto& slot : config.slots()) viewer_config.add_slots()->set_viewer_address(slot.viewer_address());
-  return viewer_config;
-}
 
 Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
                            std::unique_ptr<Connection> connection)
@@ -50,6 +42,8 @@ void Subscription::Notify(const proto::NodeMessage& message, bool is_probe) {
 void Subscription::Reject(const Error& error) {
   proto::NodeMessage message;
   EncodeError(error, *message.mutable_rejection());
+  if (auto redirect = error.code == ErrorCode::kStaleTicket ? context_.positions.FindRedirect(ticket_) : std::nullopt)
+    *message.mutable_redirect() = std::move(*redirect);
   channel_.Send(message);
   End();
 }

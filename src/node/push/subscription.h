@@ -7,9 +7,6 @@
 
 namespace stripecast {
 
-// Returns only the fields that a viewer needs, because each change goes out on every connection.
-proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config);
-
 // One viewer's connection to this node: checks its ticket, logs its positions and feeds its schedules to a
 // StreamPusher. Not thread-safe.
 class Subscription final : private Channel::Handler {

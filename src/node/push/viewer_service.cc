@@ -1,5 +1,7 @@
 #include "node/push/viewer_service.h"
 
+#include "protocol/viewer_config.h"
+
 namespace stripecast {
 namespace {
 
@@ -44,6 +46,8 @@ proto::DeliveryStatus ViewerService::GetStatus() const {
   proto::DeliveryStatus status;
   statistics_.FillStatus(status);
   status.set_has_startup_backlog(load_monitor_.HasStartupBacklog() || HasShedViewer());
+  if (status.has_startup_backlog() && load_monitor_.lowest_cutoff() != kNoCutoff)
+    status.set_shed_admission_unix_us(load_monitor_.lowest_cutoff());
   status.set_excess_mbit(8e-6 * excess_bytes_per_second_);
   status.set_subscription_count(attached_subscriptions_.size());
   return status;

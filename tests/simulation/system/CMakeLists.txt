@@ -13,7 +13,9 @@ add_test(NAME disk_simulation COMMAND stripecast-simulate --disks --seed $<IF:$<
                                       --count $<IF:$<CONFIG:Release>,100,10>)
 add_test(NAME shard_simulation COMMAND stripecast-simulate --shards --seed $<IF:$<CONFIG:Release>,1,1001>
                                        --count $<IF:$<CONFIG:Release>,50,5>)
-set(simulations system_simulation rollback_simulation disk_simulation shard_simulation)
+add_test(NAME move_simulation COMMAND stripecast-simulate --moves --seed $<IF:$<CONFIG:Release>,1,1001>
+                                      --count $<IF:$<CONFIG:Release>,50,5>)
+set(simulations system_simulation rollback_simulation disk_simulation shard_simulation move_simulation)
 if(CMAKE_BUILD_TYPE STREQUAL Release)
   set_tests_properties(${simulations} PROPERTIES RUN_SERIAL ON)
 else()

@@ -113,6 +113,14 @@ void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
   schedule_change_time_ = loop_.Now();
 }
 
+void PlaybackChecker::OnMoved(GroupIndex group) {
+  spdlog::info("moved to group {}", group);
+  if (move_handler_) group_size_ = move_handler_(group);
+  hedges_.clear();
+  exclusion_times_.clear();
+  schedule_change_time_ = loop_.Now();
+}
+
 void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
   spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);

@@ -22,6 +22,10 @@ class PlaybackChecker final : public ViewerObserver {
   // A resume of the stream was requested, so this viewer may be fenced from now on.
   void ExpectFencing() { is_fencing_expected_ = true; }
 
+  // `handler` returns the size of the group to which the stream has moved.
+  void SetMoveHandler(std::function<uint32_t(GroupIndex)> handler) { move_handler_ = std::move(handler); }
+
+  [[nodiscard]] bool is_fencing_expected() const { return is_fencing_expected_; }
   [[nodiscard]] const std::set<UnitIndex>& resume_units() const { return resume_units_; }
   [[nodiscard]] bool has_played() const { return play_time_.has_value(); }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
@@ -41,6 +45,7 @@ class PlaybackChecker final : public ViewerObserver {
   void OnUnitHedged(UnitIndex unit, SlotIndex late_slot) override;
   void OnSlotExcluded(SlotIndex slot, std::string_view reason) override;
   void OnSlotReturned(SlotIndex slot) override;
+  void OnMoved(GroupIndex group) override;
   void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override;
   void OnEnded() override;
   void OnError(const Error& error) override;
@@ -57,6 +62,7 @@ class PlaybackChecker final : public ViewerObserver {
   uint32_t group_size_;
   std::function<bool()> is_in_outage_;
   std::function<Duration(SlotIndex)> get_healthy_duration_;
+  std::function<uint32_t(GroupIndex)> move_handler_;
   TimePoint start_time_ = loop_.Now();
   UnitIndex position_ = 0;
   std::optional<TimePoint> play_time_;  // When the unit at position_ started to play, plus its finished pauses.

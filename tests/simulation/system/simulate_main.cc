@@ -82,6 +82,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--shards", [&options] { options.workload = stripecast::Workload::kShards; },
       "List and revoke accounts while their shards move and groups fail, instead of playing");
+  app.add_flag_callback(
+      "--moves", [&options] { options.workload = stripecast::Workload::kMoves; },
+      "Play titles that have two copies while groups fail and are drained");
   app.add_flag("--verbose", options.is_verbose, "Print the logs of all simulated processes");
   CLI11_PARSE(app, argc, argv);
   const uint64_t failure_count = stripecast::CountFailingSeeds(options);

@@ -8,6 +8,7 @@
 #include "tests/simulation/system/holder_check.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
+#include "tests/simulation/system/move_faults.h"
 #include "tests/simulation/system/rollback_simulation.h"
 #include "tests/simulation/system/shard_simulation.h"
 #include "tests/simulation/system/simulation_log.h"
@@ -33,6 +34,33 @@ std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWo
   return viewers;
 }
 
+void FinishViewers(SimulatedWorld& world, std::list<ViewerWorkload>& viewers) {
+  std::ranges::for_each(viewers, &ViewerWorkload::Finish);
+  CheckInvariant(
+      world.RunUntil([&] { return std::ranges::all_of(viewers, &ViewerWorkload::is_finished); }, kMaxRecoveryTime),
+      "Liveness: a viewer cannot resume on a healthy cluster");
+}
+
+void WaitForIdleGroup(SimulatedCluster& cluster, GroupIndex group) {
+  bool is_idle = false;
+  cluster.WaitForGroupStatus(
+      group, [](const Json& status) { return status.at("admitted_viewers") == 0; }, [&] { is_idle = true; });
+  CheckInvariant(cluster.world().RunUntil([&] { return is_idle; }, kMaxRecoveryTime),
+                 "Admission: a reservation has leaked");
+}
+
+void RunMovePhases(SimulatedWorld& world, int viewer_count) {
+  SimulatedCluster cluster(world, MoveFaults::DrawPlan(world.random()));
+  IngestWorkload library(cluster, /*draws_tracks=*/true);
+  MoveFaults faults(cluster, library);
+  std::list<ViewerWorkload> viewers =
+      StartViewers(cluster, library, viewer_count * static_cast<int>(cluster.group_count()));
+  std::ranges::for_each(viewers, &ViewerWorkload::RequireMoves);
+  for (const TimePoint end_time = world.Now() + kFaultPeriod; world.Now() < end_time;) faults.InjectNextFault();
+  FinishViewers(world, viewers);
+  for (GroupIndex group = 0; group < cluster.group_count(); ++group) WaitForIdleGroup(cluster, group);
+}
+
 void RunPhases(SimulatedWorld& world, int viewer_count) {
   SimulatedCluster cluster(world);
   const HolderCheck holder_check(cluster);
@@ -47,17 +75,11 @@ void RunPhases(SimulatedWorld& world, int viewer_count) {
                  "Rebuild: a group did not regain full redundancy");
 
   misbehaving_viewer.reset();
-  std::ranges::for_each(viewers, &ViewerWorkload::Finish);
-  CheckInvariant(
-      world.RunUntil([&] { return std::ranges::all_of(viewers, &ViewerWorkload::is_finished); }, kMaxRecoveryTime),
-      "Liveness: a viewer cannot resume on a healthy cluster");
+  FinishViewers(world, viewers);
   CheckReplacedNodesAreFenced(cluster, world.random().DrawElement(library.saved_titles())->name);
 
   for (GroupIndex group = 0; group < cluster.group_count(); ++group) {
-    bool is_idle = false;
-    cluster.WaitForGroupStatus(
-        group, [](const Json& status) { return status.at("admitted_viewers") == 0; }, [&] { is_idle = true; });
-    CheckInvariant(world.RunUntil([&] { return is_idle; }, kMaxRecoveryTime), "Admission: a reservation has leaked");
+    WaitForIdleGroup(cluster, group);
     cluster.KillTolerableHolders(group);
   }
   library.CheckDurability();
@@ -73,6 +95,7 @@ Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_coun
     if (workload == Workload::kRollback) RunRollbackPhases(world);
     if (workload == Workload::kDisks) RunDiskPhases(world);
     if (workload == Workload::kShards) RunShardPhases(world);
+    if (workload == Workload::kMoves) RunMovePhases(world, viewer_count);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

@@ -9,11 +9,12 @@ enum class Workload : uint8_t {
   kRollback,  // Changes of titles and groups, under wipes and restores of etcd.
   kDisks,     // Rebuilds and repairs, under faults of one disk at a time.
   kShards,    // Accounts, under moves of their shards and outages of whole groups.
+  kMoves,     // Viewers of titles with two copies, under outages and drains of whole groups.
 };
 
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first
-// violation. Only kPlayback uses `viewer_count`. With `is_verbose`, prints the logs of all processes with the simulated
-// time.
+// violation. Only kPlayback uses `viewer_count`, and kMoves for each group. With `is_verbose`, prints the logs of all
+// processes with the simulated time.
 Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_count, bool is_verbose);
 
 }  // namespace stripecast

@@ -24,6 +24,7 @@ struct EventCounter final : ViewerObserver {
     discarded_byte_count += byte_count;
   }
   void OnUnpaused() override { ++unpause_count; }
+  void OnMoved(GroupIndex /*group*/) override { ++move_count; }
   void OnEnded() override {}
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
 
@@ -33,6 +34,7 @@ struct EventCounter final : ViewerObserver {
   int stall_count = 0;
   int hedge_count = 0;
   int unpause_count = 0;
+  int move_count = 0;
   size_t discarded_byte_count = 0;
   std::vector<std::string> exclusion_reasons;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "auth/credentials.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/server_faults.h"
 
@@ -9,6 +10,12 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMaxFencingDelay = 5s;
+constexpr Duration kMaxMoveTime = 15s;
+constexpr Duration kMaxRefillTime = 5s;
+
+UnitIndex FindUnit(const SyntheticTitle& title, Duration time) {
+  return std::ranges::upper_bound(title.start_times, time) - title.start_times.begin() - 1;
+}
 
 }  // namespace
 
@@ -77,26 +84,57 @@ void ViewerWorkload::RetryAfterError(const Error& error, void (ViewerWorkload::*
 
 void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units) {
   spdlog::info("stream {} is granted in group {}", FormatId(grant.stream_id), grant.group.group());
-  const UnitIndex unit =
-      std::ranges::upper_bound(title_->start_times, grant.start_time) - title_->start_times.begin() - 1;
+  const UnitIndex unit = FindUnit(*title_, grant.start_time);
   CheckInvariant(allowed_units.contains(unit), "Position: the stream starts at unit {}; expected one of {}", unit,
                  fmt::join(allowed_units, ", "));
   grant_ = grant;
   playback_.checker = std::make_unique<PlaybackChecker>(
       process_.loop(), *title_, unit, grant.group.slots_size(), [this] { return IsInOutage(); },
       std::bind_front(&ViewerWorkload::GetHealthyDuration, this));
+  playback_.checker->SetMoveHandler([this, checker = playback_.checker.get()](GroupIndex group) {
+    if (checker == playback_.checker.get()) return HandleMove(group);
+    return static_cast<uint32_t>(grant_.group.slots_size());
+  });
   playback_.viewer = Viewer::Start(process_.runtime(), grant, std::bind_front(&ViewerWorkload::RenewGrant, this), {},
                                    *playback_.checker);
   ScheduleAction();
 }
 
-void ViewerWorkload::RenewGrant(const std::string& ticket, Completion<StreamGrant> done) {
+void ViewerWorkload::RenewGrant(const GrantRequest& request, Completion<StreamGrant> done) {
+  const PlaybackChecker* checker = playback_.checker.get();
+  const bool is_current =
+      checker != nullptr && !checker->is_fencing_expected() &&
+      ReadUnverifiedTicket(request.ticket).value().stream_id() == std::to_underlying(grant_.stream_id);
   StreamApi(*headends_)
-      .CreateGrantRenewer()(ticket, [this, done = std::move(done)](const Result<StreamGrant>& grant) mutable {
-        spdlog::info("renewal: {}", grant ? fmt::format("group {}", grant->group.group()) : grant.error().message);
-        if (grant && grant->stream_id == grant_.stream_id) grant_ = *grant;
-        done(grant);
-      });
+      .CreateGrantRenewer()(
+          request, [this, checker, title = title_, group = grant_.group.group(), position = request.position,
+                    is_current, done = std::move(done)](const Result<StreamGrant>& grant) mutable {
+            spdlog::info("renewal: {}", grant ? fmt::format("group {}", grant->group.group()) : grant.error().message);
+            const bool has_moved = grant && is_current && checker == playback_.checker.get() && title == title_ &&
+                                   grant->group.group() != group && !checker->is_fencing_expected();
+            // A crash of the viewer would now leave this position for the resume.
+            CheckInvariant(!has_moved ||
+                               FindUnit(*title, grant->start_time) == FindUnit(*title, position.value().media_time) ||
+                               checker->resume_units().contains(FindUnit(*title, grant->start_time)),
+                           "Position: a move has stored another position than the viewer's");
+            done(grant);
+          });
+}
+
+uint32_t ViewerWorkload::HandleMove(GroupIndex group) {
+  if (IsInOutage()) refill_time_ = process_.loop().Now() + kMaxRefillTime;
+  grant_.group = cluster_.GetGroupConfig(group);
+  return grant_.group.slots_size();
+}
+
+void ViewerWorkload::CheckMoveTime(Duration wait_time) {
+  const PlaybackChecker* checker = playback_.checker.get();
+  const bool is_waiting = playback_.viewer && !checker->has_ended() && !checker->is_paused() &&
+                          !checker->is_fencing_expected() && process_.loop().Now() >= network_recovery_time_ &&
+                          cluster_.outage_counts[grant_.group.group()] > 0;
+  CheckInvariant(!is_waiting || wait_time < kMaxMoveTime, "Isolation: stream {} has not moved from group {}",
+                 FormatId(grant_.stream_id), grant_.group.group());
+  process_.loop().PostAfter(1s, [this, next = is_waiting ? wait_time + 1s : 0s] { CheckMoveTime(next); });
 }
 
 // The previous viewer seeks, which must not change the stored position.
@@ -161,7 +199,8 @@ Duration ViewerWorkload::GetHealthyDuration(SlotIndex slot) {
 }
 
 bool ViewerWorkload::IsInOutage() {
-  return process_.loop().Now() < network_recovery_time_ || cluster_.outage_counts[grant_.group.group()] > 0;
+  return process_.loop().Now() < std::max(network_recovery_time_, refill_time_) ||
+         cluster_.outage_counts[grant_.group.group()] > 0;
 }
 
 }  // namespace stripecast

@@ -12,6 +12,8 @@ class ViewerWorkload {
  public:
   ViewerWorkload(SimulatedCluster& cluster, const IngestWorkload& library, const std::string& host_name);
 
+  // From now on, every title has a copy in another group, so no viewer may wait long for a group that is down.
+  void RequireMoves() { CheckMoveTime({}); }
   // Ends the random actions, resumes once more, and closes the stream when it plays.
   void Finish() { is_finishing_ = true; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -29,7 +31,10 @@ class ViewerWorkload {
   void AbandonResume();
   void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
   void StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units);
-  void RenewGrant(const std::string& ticket, Completion<StreamGrant> done);
+  void RenewGrant(const GrantRequest& request, Completion<StreamGrant> done);
+  uint32_t HandleMove(GroupIndex group);
+  // `wait_time` is how long the viewer has needed a group that is down.
+  void CheckMoveTime(Duration wait_time);
   void CheckFencing(Playback previous);
   void ScheduleAction();
   void RunAction();
@@ -47,6 +52,7 @@ class ViewerWorkload {
   StreamGrant grant_;
   Playback playback_;
   TimePoint network_recovery_time_;
+  TimePoint refill_time_;  // Until then, the buffer may still be short after a move from a group in an outage.
   bool is_finishing_ = false;
   bool has_final_resume_ = false;
   bool is_finished_ = false;

@@ -11,7 +11,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kProbeTimeout = 1500ms;
-constexpr Duration kMinMapLifetime = 3s;
+constexpr Duration kMinMapLifetime = 1s;
 
 // Returns 0 if the header is absent.
 uint64_t GetNumericHeader(const HttpResponse& response, std::string_view name) {
@@ -63,6 +63,7 @@ void TrackClient::AdoptMap(const std::string& text) {
       map.nodes.push_back(server);
     }
   }
+  if (UsesNodes() && !map.nodes.empty() && map.nodes.front() != map_->nodes.front()) nodes_.health.RecordNodeResponse();
   map_ = std::move(map);
 }
 
@@ -110,6 +111,7 @@ void TrackClient::RecordCompletion(const Transfer& transfer) {
   gateways_.downlink().RecordTransfer(transfer.byte_count(), transfer.GetTransferTime());
   if (!UsesNodes() || last_length_ == 0) return;
   nodes_.health.RecordCompletedUnit(transfer.last_source().server);
+  if (transfer.last_source().server->is_gateway && loop_.Now() >= map_expiry_time_) FetchMap();
   if (nodes_.health.IsEveryNodeUnreachable()) gateways_.ConvertPlayback();
 }
 

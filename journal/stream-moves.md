@@ -1,0 +1,48 @@
+# Streams that move
+
+[docs/failure-handling.md](../docs/failure-handling.md#streams-that-move) has the behavior.
+
+## Problem
+
+A playing stream stayed in its group. With a copy of every title elsewhere, the viewers of a lost group stalled until it returned, those that a shortfall
+shed stalled beside idle groups, and a drain lasted as long as its longest film or pause.
+
+## Options
+
+None of the rejected ones was built; each failed on a case below.
+
+| Question | Option | Result |
+|---|---|---|
+| Who starts a move? | The viewer, on a flag from the nodes | Three kinds of player need the policy and the pacing, and a paused one behind a gateway sends nothing |
+| | The group's owner (chosen) | It has the reservations, the drain flag and the nodes' reports. `StreamEvacuator` is the whole policy. Only a group without a quorum needs the viewer, which then renews its ticket |
+| How does the viewer get its new ticket? | It renews after the old nodes reject it | A head-end that dies between the two stalls it, which no outage of head-ends may do |
+| | Both tickets stay valid until the new group has seen the viewer, as [first planned](account-shards.md) | Every revocation and resume must then reach two groups for an unbounded time, and positions are in both |
+| | The old nodes sign the new ticket and send it with the rejection (chosen) | The pointer's write is the one step that both fences and redirects. The ticket keeps the old expiry, and only the holder of the ticket that was current gets it |
+| When does the viewer switch? | At the end of the unit in flight | The old node would serve a fenced ticket for up to a unit's duration on a slow downlink |
+| | At once, and it asks the new group for the rest of that unit (chosen) | Stored units are the same on every replica. Only a reconstruction with prefix XOR is fetched again |
+| How does a loader learn of it? | A new field in the answer to its reports | A second path for what the map's refresh does already |
+| | It fetches the map after a node's 409 or a gateway's unit (chosen) | One unit of each track comes from a gateway, within its burst allowance |
+
+## What the design needed besides
+
+- **A seek or stop between the owner's read and its pointer** is only on the old nodes. The owner reads again and passes it on through the shard.
+- **A revocation can reach the new group before the old one has its pointer**, since the shard names the new group first. For a minute after a move, a revocation is
+  therefore written in both. That write bypasses the stream's queue, in which the move may be waiting.
+- **A renewal carries the position's version**, so a delayed one cannot undo a later seek. A gateway that has no report says so, and the shard's copy then counts as exact unless it has one.
+- **A gateway shared one fetch of a unit among all groups**, so a moved playback would have waited 25 s for a fetch from the dead one. Fetches are now shared within a group, and cached units by all.
+- **A failed move changes nothing.** The takeover's fallback, a new epoch, would have disconnected the viewer at every refusal.
+
+## Wrong guesses
+
+The first 120 seeds of `stripecast-simulate --moves` had three viewers that never moved:
+
+- I took a group with a read quorum for one whose owner can move streams. With two of four nodes dead, it can be read but not written. A renewal now treats such a group as unavailable.
+- I assumed that a viewer sees the faults of its group. It probes only its senders, and half a group cannot suspect anyone, so it saw one of three paused nodes. It now also renews when a unit is overdue beside a faulty slot.
+
+## Admissions after half of a group dies
+
+Four nodes of eight are a write quorum, and cannot suspect the others, so the owner admitted viewers until its reports were 2 s old. Its writes now need a majority, and go to six nodes instead of five.
+With two or three nodes dead, it still admits until they are suspected, 0.6 to 1.3 s later; those streams then move like the others.
+
+## Measurements
+

@@ -1,0 +1,95 @@
+#include "headend/streams/stream_evacuator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "headend/accounts/shard_table.h"
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kRoundInterval = 100ms;
+// A move costs its destination as much as a start. That group refuses more than it has CPU time for.
+constexpr size_t kMaxUrgentMoveCount = 128;
+constexpr size_t kMaxDrainMoveCount = 8;
+constexpr Duration kRetryDelay = 1s;
+
+// Returns the admission time after which the streams of `group` are not served in time.
+int64_t GetAdmissionCutoff(const GroupView& group) {
+  if (!group.CanTolerate(GetFailedSlots(group))) return std::numeric_limits<int64_t>::min();
+  int64_t cutoff = std::numeric_limits<int64_t>::max();
+  for (SlotIndex slot = 0; slot < group.slots.size(); ++slot) {
+    const proto::DeliveryStatus& status = group.slots[slot].status.delivery();
+    if (status.has_shed_admission_unix_us() && !HasSlot(group.GetFaultySlots(), slot))
+      cutoff = std::min(cutoff, status.shed_admission_unix_us());
+  }
+  return cutoff;
+}
+
+}  // namespace
+
+Task<> StreamEvacuator::RunRounds() {
+  while (true) {
+    co_await SleepFor(context_.loop, kRoundInterval);
+    std::erase_if(retry_times_, [this](const auto& entry) { return entry.second <= context_.loop.Now(); });
+    if (!admission_.IsRecovered() || !IsGroupWritable(context_.cluster, group_)) continue;
+    for (const Candidate& candidate : ListCandidates()) {
+      if (moving_ids_.size() < (candidate.is_urgent ? kMaxUrgentMoveCount : kMaxDrainMoveCount) &&
+          moving_ids_.insert(candidate.id).second) {
+        moves_.AddTask(MoveStream(candidate));
+      }
+    }
+  }
+}
+
+std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const {
+  const GroupView& view = *context_.cluster.FindGroup(group_);
+  const int64_t cutoff = GetAdmissionCutoff(view);
+  if (cutoff == std::numeric_limits<int64_t>::max() && !view.config.is_draining()) return {};
+  std::map<ReplicaId, bool> movable_replicas;  // The value tells whether it is drained.
+  for (const auto& [id, usage] : admission_.table().replicas()) {
+    const proto::TitleRecord* title = context_.catalog.FindByReplica(id);
+    const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
+    if (replica == nullptr || retry_times_.contains(id)) continue;
+    const bool is_drained = view.config.is_draining() && replica->state() == proto::REPLICA_STATE_RETIRING;
+    if ((is_drained || cutoff != std::numeric_limits<int64_t>::max()) && HasDestination(*title, *replica))
+      movable_replicas[id] = is_drained;
+  }
+  std::vector<Candidate> candidates;
+  if (movable_replicas.empty()) return candidates;
+  admission_.table().VisitReservations([&](StreamId id, const Reservation& reservation) {
+    const auto replica = movable_replicas.find(reservation.replica.id);
+    const bool is_urgent = reservation.admission_unix_us > cutoff;
+    if (replica != movable_replicas.end() && (is_urgent || replica->second))
+      candidates.push_back({id, replica->first, reservation.admission_unix_us, is_urgent});
+  });
+  std::ranges::sort(candidates, std::greater(),
+                    [](const Candidate& candidate) { return std::pair(candidate.admission_unix_us, candidate.id); });
+  return candidates;
+}
+
+bool StreamEvacuator::HasDestination(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
+  return replica.version() == title.current_version() &&
+         std::ranges::any_of(title.replicas(), [this](const proto::ReplicaRecord& other) {
+           const GroupView* view = context_.cluster.FindGroup(other.info().group());
+           return IsServing(other) && other.info().group() != group_ && view != nullptr && view->IsReadable();
+         });
+}
+
+Task<> StreamEvacuator::MoveStream(Candidate candidate) {
+  proto::StreamOperation operation;
+  operation.set_group(group_);
+  operation.set_stream_id(std::to_underlying(candidate.id));
+  operation.mutable_move();
+  const auto record = co_await CallAsync<proto::StreamRecord>(execute_, std::move(operation));
+  moving_ids_.erase(candidate.id);
+  if (record && record->ticket().group() != group_) {
+    on_moved_(candidate.id);
+    co_return {};
+  }
+  if (!record) spdlog::debug("stream {} stays in group {}: {}", FormatId(candidate.id), group_, record.error().message);
+  retry_times_[candidate.replica] = context_.loop.Now() + kRetryDelay;
+  co_return {};
+}
+
+}  // namespace stripecast
