@@ -39,6 +39,8 @@ The first 120 seeds of `stripecast-simulate --moves` had three viewers that neve
 - I took a group with a read quorum for one whose owner can move streams. With two of four nodes dead, it can be read but not written. A renewal now treats such a group as unavailable.
 - I assumed that a viewer sees the faults of its group. It probes only its senders, and half a group cannot suspect anyone, so it saw one of three paused nodes. It now also renews when a unit is overdue beside a faulty slot.
 
+With a viewer count for each group, one more appeared: a seek had its first units from the live nodes, so it probed nobody, and waited for ever for a write quorum. A position that is unacknowledged for 3 s now causes a renewal too.
+
 ## Admissions after half of a group dies
 
 Four nodes of eight are a write quorum, and cannot suspect the others, so the owner admitted viewers until its reports were 2 s old. Its writes now need a majority, and go to six nodes instead of five.

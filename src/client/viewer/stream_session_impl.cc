@@ -12,6 +12,7 @@ namespace {
 constexpr int kTimelineRequestCount = 2;
 // A unit that arrives earlier than this before its release is dropped. It covers a pause message in flight.
 constexpr Duration kEarlyArrivalTolerance = 20ms;
+constexpr Duration kAcknowledgementTimeout = 3s;
 // Longer than a call of HeadendClient.
 constexpr Duration kClosedRenewalTimeout = 20s;
 
@@ -74,6 +75,7 @@ void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
 }
 
 void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
+  if (is_durable && !state_.needs_acknowledgement()) acknowledgement_timer_->StartAfter(kAcknowledgementTimeout);
   state_.SetPosition(unit, is_durable);
   // Only the granted position is on a quorum already.
   if (is_durable || unit != start_unit_) links_.OpenDeferredLinks();
@@ -313,6 +315,12 @@ void StreamSessionImpl::HandleLossReport(bool is_lost) {
   if (!is_awaited || now - loss_time_ < kLostUnitTimeout) return;
   Close();
   Fail(error);
+}
+
+void StreamSessionImpl::HandleAcknowledgementTimeout() {
+  if (links_.is_closed() || !state_.needs_acknowledgement()) return;
+  acknowledgement_timer_->StartAfter(kAcknowledgementTimeout);
+  renewal_.RequestRenewal(/*is_urgent=*/false);
 }
 
 void StreamSessionImpl::Fail(Error error) {

@@ -36,6 +36,8 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   [[nodiscard]] bool IsNextUnitStoredOn(SlotIndex slot) const;
   // Takes each answer in which the slot that stores the next unit fails to supply it, or any slot the timeline.
   void HandleLossReport(bool is_lost);
+  // With its first units at hand, a seek probes no node, so only this shows that the group has no write quorum.
+  void HandleAcknowledgementTimeout();
   void Fail(Error error);
 
   Runtime runtime_;
@@ -59,6 +61,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;
   TimePoint loss_time_ = TimePoint::max();  // Since then, each such answer has said that the data is lost.
+  std::unique_ptr<Timer> acknowledgement_timer_ = loop_.CreateTimer([this] { HandleAcknowledgementTimeout(); });
   Lifetime lifetime_;
 };
 
