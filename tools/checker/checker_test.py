@@ -256,6 +256,12 @@ def test_refused_or_unanswered_reconnect_is_reported_unless_no_headend_is_up() -
     assert not list_broken_promises(events, Observations(headend_outages=[(0.5, DURATION_S)]))
 
 
+def test_refusals_are_counted_by_resource() -> None:
+    answers = ["refused full (resource=link)"] * 2 + ["refused (resource=gateway_cpu)", "refused full", "unavailable x"]
+    report = check_events([(1, line) for answer in answers for line in ("request 0 10 0", answer)])
+    assert report["refusals_by_resource"] == {"link": 2, "gateway_cpu": 1, "other": 1, "unavailable": 1}
+
+
 def test_headend_outage_is_neither_a_wait_nor_a_refusal() -> None:
     events = [(0, "request 0 10 0"), (1, "unavailable timeout"), (2, "request 0 10 0"), (5, "admitted 1 0 10")]
     session = [*events, *make_playback(5, 10, 1), (6, "close")]

@@ -174,4 +174,6 @@ def list_failures(scenario: Scenario, figures: Figures) -> list[str]:
 def build_report(scenario: Scenario, tally: Tally, observations: Observations) -> dict[str, Any]:
     figures = {key: value and round(value, 6) for key, value in compute_figures(scenario, tally, observations).items()}
     failures = list_failures(scenario, figures)
-    return {"name": scenario.name, "passed": not failures, "failures": failures, "tls": observations.tls, **figures}
+    refusals = {key.partition(":")[2]: count for key, count in tally.sums.most_common() if key.startswith("refusals:")}
+    summary = {"name": scenario.name, "passed": not failures, "failures": failures, "tls": observations.tls}
+    return summary | figures | {"refusals_by_resource": refusals}

@@ -1,5 +1,7 @@
 """Checks one viewer's events: its admission, its positions across reconnects and each of its playbacks."""
 
+import re
+
 from tools.checker.content_check import Session, TrackDigest, UnitContent
 from tools.checker.observations import get_overlap
 from tools.checker.playback_check import PlaybackCheck
@@ -15,6 +17,11 @@ MAX_STALL_DELAY_S = 5.0
 
 def name_exclusion_column(reason: tuple[str, ...]) -> str:
     return "exclusions:" + " ".join(word for word in reason if not any(map(str.isdigit, word)))
+
+
+def parse_refused_resource(message: tuple[str, ...]) -> str:
+    match = re.search(r"\(resource=(\w+)\)$", " ".join(message))
+    return match[1] if match else "other"
 
 
 def parse_digest(track: str, length: str, checksum: str) -> TrackDigest:
@@ -62,6 +69,7 @@ class ViewerCheck:
         uptime_s = self._get_uptime(self._request_time)
         if not self._is_resuming and uptime_s == self._time - self._request_time:
             self._context.add_count(self._time, "refusals")
+            self._context.add_count(self._time, "refusals:unavailable")
         self._context.add_count(self._time, "unavailable_answers")
 
     def handle_refused(self, *message: str) -> None:
@@ -70,6 +78,7 @@ class ViewerCheck:
             self._report(self._time, "refused_admitted_viewers", f"reconnect refused: {' '.join(message)}")
         else:
             self._context.add_count(self._time, "refusals")
+            self._context.add_count(self._time, f"refusals:{parse_refused_resource(message)}")
 
     def handle_admitted(self, _stream_id: str, group: str, unit: str) -> None:
         self._end_headend_wait()
