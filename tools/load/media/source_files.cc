@@ -26,7 +26,11 @@ SourceFiles::SourceFiles(const GeneratedTitle& title)
     for (GeneratedTrack track = layout.rendition_count(); track < layout.track_count(); ++track)
       tracks.push_back(track);
     write_bytes(WriteGeneratedInitSegment(layout, tracks));
-    for (UnitIndex unit = 0; unit < title.unit_count; ++unit) write_bytes(WriteGeneratedFragment(title, tracks, unit));
+    for (UnitIndex unit = 0; unit < title.unit_count; ++unit) {
+      write_bytes(WriteGeneratedFragment(title, tracks, unit));
+      if (rendition > 0 && tracks.size() > 1 && !is_interleaved_)
+        byte_count_ -= WriteGeneratedFragment(title, std::span(tracks).subspan(1), unit).size();
+    }
   }
 }
 

@@ -16,6 +16,7 @@ class SourceFiles {
 
   // Returns the request of `stripecast ingest FILE... --title NAME`. The files must outlive it.
   [[nodiscard]] IngestRequest CreateIngestRequest() const;
+  // Each file has all audio tracks. Unless the title stays interleaved, they count once, as they are stored once.
   [[nodiscard]] uint64_t byte_count() const { return byte_count_; }
 
  private:
