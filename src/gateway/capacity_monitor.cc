@@ -24,6 +24,9 @@ constexpr Duration kMaxRetryDelay = 60s;
 // Listeners, event loops, files and the connections to head-ends.
 constexpr double kFixedDescriptorCount = 32;
 constexpr double kDescriptorsPerWorker = 16;
+// A browser opens up to six connections for a start, and leaves most of them idle. They may take this share of the
+// descriptors; the rest is for a burst of starts or takeovers.
+constexpr double kSoftConnectionShare = 0.6;
 
 }  // namespace
 
@@ -104,8 +107,9 @@ void CapacityMonitor::UpdateLimits() {
   const double free_descriptor_count = static_cast<double>(host_.read_descriptor_limit()) - kFixedDescriptorCount -
                                        (kDescriptorsPerWorker * worker_count) -
                                        GetNodeConnectionGauge(runtime_.metrics).Value();
-  limits.playback_count = static_cast<uint64_t>(
-      std::clamp(free_descriptor_count, 0.0, worker_count * kMaxHttpConnectionCount) / kDescriptorsPerPlayback);
+  const double connection_count = std::clamp(free_descriptor_count, 0.0, worker_count * kMaxHttpConnectionCount);
+  limits.descriptor_count = static_cast<uint64_t>(connection_count);
+  soft_connection_limit_ = static_cast<size_t>(kSoftConnectionShare * connection_count / worker_count);
   capacity_.SetLimits(limits);
   capacity_.UpdateOrigin(options_.cdn_origin_share, runtime_.loop.Now());
 

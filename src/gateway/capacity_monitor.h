@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "gateway/gateway_options.h"
@@ -26,6 +27,8 @@ class CapacityMonitor {
   CapacityMonitor(Runtime runtime, const GatewayHost& host, const GatewayOptions& options);
 
   [[nodiscard]] GatewayCapacity& capacity() { return capacity_; }
+  // For each worker's HttpServer. Unlike the other methods, it may be called on any thread.
+  [[nodiscard]] size_t soft_connection_limit() const { return soft_connection_limit_; }
 
  private:
   struct Sample {
@@ -47,6 +50,7 @@ class CapacityMonitor {
   GatewayHost host_;
   GatewayOptions options_;
   GatewayCapacity capacity_;
+  std::atomic<size_t> soft_connection_limit_ = 0;
   double calibrated_seconds_per_byte_;
   Sample sample_;
   // Exponential averages.

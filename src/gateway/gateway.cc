@@ -43,6 +43,7 @@ class GatewayImpl : public Gateway {
       auto server = HttpServer::Listen(shard.runtime, address);
       if (!server) return ForwardError(server);
       (*server)->SetAuthenticator(std::bind_front(AuthenticatePlayer, std::cref(shard)));
+      (*server)->SetSoftConnectionLimit([this] { return monitor_.soft_connection_limit(); });
       AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddCdnRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_}, options);
       AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});

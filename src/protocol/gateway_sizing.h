@@ -14,6 +14,8 @@ constexpr double kDirectPlaybackShare = 0.02;
 constexpr Duration kCachedMediaPerPlayback = 2500ms;
 // Connections for video, audio and reports, and one that is being replaced.
 constexpr int kDescriptorsPerPlayback = 4;
+// One for reports, and one for a map or a last resort. Those of its start are closed when descriptors are short.
+constexpr int kDescriptorsPerDirectPlayback = 2;
 // The share of its cores that a gateway counts on. Unlike a link, they also serve handshakes and playlists.
 constexpr double kGatewayCpuShare = 0.85;
 

@@ -139,8 +139,7 @@ class SizeCommand {
 
  private:
   [[nodiscard]] GatewaySize ComputeGatewaySize() const {
-    const double playback_count = viewer_count_ * (stock_share_ + loader_share_);
-    if (playback_count == 0) return {};
+    if (viewer_count_ * (stock_share_ + loader_share_) == 0) return {};
     const double reserved_mbit =
         viewer_count_ * bitrate_mbit_ * (stock_share_ + (kDirectPlaybackShare * loader_share_));
     const double survivor_count =
@@ -150,7 +149,8 @@ class SizeCommand {
     };
     return {static_cast<uint64_t>(survivor_count) + 1,
             divide(reserved_mbit * 1e6 / 8 * ToSeconds(kCachedMediaPerPlayback) / (1 << 20)),
-            divide(playback_count * kDescriptorsPerPlayback)};
+            divide(viewer_count_ *
+                   ((kDescriptorsPerPlayback * stock_share_) + (kDescriptorsPerDirectPlayback * loader_share_)))};
   }
 
   // Returns nothing if the layout admits no stream.

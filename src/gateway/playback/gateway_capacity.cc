@@ -41,6 +41,14 @@ std::pair<double, std::string_view> GatewayCapacity::FindBottleneck(Claimant cla
                    Limit(limits_.memory_mbit, "memory")});
 }
 
+std::pair<double, std::string_view> GatewayCapacity::FindLimitingResource() const {
+  const auto bottleneck = FindBottleneck(Claimant::kNewPlayback);
+  const auto used_count = static_cast<double>(descriptors_.GetUsage());
+  if (used_count == 0) return bottleneck;
+  const double mbit_per_descriptor = 1e-6 * static_cast<double>(bitrates_.GetUsage()) / used_count;
+  return std::min(bottleneck, {mbit_per_descriptor * static_cast<double>(limits_.descriptor_count), "descriptors"});
+}
+
 void GatewayCapacity::UpdateOrigin(double min_share, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const Duration elapsed = std::max<Duration>(now - std::exchange(origin_update_time_, now), 1ms);
@@ -57,13 +65,15 @@ Result<> GatewayCapacity::CheckReservedRate(uint64_t bits_per_second, Claimant c
       is_new ? GetOriginRate() : origin_.GetMinRate(static_cast<double>(cdn_bitrates_.GetUsage()));
   const double reserved_rate = static_cast<double>(bitrates_.GetUsage()) + origin_rate;
   if (reserved_rate > 1e6 * (is_new ? kNewPlaybackShare : kAdmittedPlaybackShare) * mbit) {
-    return MakeError(ErrorCode::kResourceExhausted, "the gateway's {:.4g} Mbit/s {} has no capacity for {} bit/s more",
-                     mbit, resource == "link" ? "link" : fmt::format("of {}", resource), bits_per_second);
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "the gateway's {:.4g} Mbit/s {} has no capacity for {} bit/s more (resource=gateway_{})", mbit,
+                     resource == "link" ? "link" : fmt::format("of {}", resource), bits_per_second, resource);
   }
   if (is_new && cluster_limit_mbit_ && reserved_rate > 1e6 * *cluster_limit_mbit_) {
     return MakeError(ErrorCode::kResourceExhausted,
-                     "the gateways have no capacity for {} bit/s more beside their reserve for the loss of one",
-                     bits_per_second);
+                     "the gateways have no capacity for {} bit/s more beside their reserve for the loss of one "
+                     "(resource=gateway_{})",
+                     bits_per_second, FindLimitingResource().second);
   }
   return {};
 }
@@ -74,7 +84,8 @@ Result<Quota::Reservation> GatewayCapacity::ReserveCdnPlayback(uint64_t bits_per
   // An admitted playback needs its authorizations even if its misses have to wait.
   if (claimant == Claimant::kAdmittedPlayback) return bitrate;
   if (!limits_.has_idle_cpu)
-    return MakeError(ErrorCode::kResourceExhausted, "the gateway has no CPU time for another CDN playback");
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "the gateway has no CPU time for another CDN playback (resource=gateway_cpu)");
   const Result<> checked = GetOriginRate() > previous_rate ? CheckReservedRate(bits_per_second, claimant) : Result<>();
   if (!checked) return ForwardError(checked);
   return bitrate;
@@ -88,14 +99,18 @@ Result<Quota::Reservation> GatewayCapacity::ReservePlayback(double bits_per_seco
   Quota::Reservation bitrate = bitrates_.TryReserve(rate, UINT64_MAX);
   if (const Result<> checked = CheckReservedRate(rate, claimant); !checked) return ForwardError(checked);
   const double share = claimant == Claimant::kNewPlayback ? kNewPlaybackShare : kAdmittedPlaybackShare;
-  const auto max_count = static_cast<uint64_t>(share * static_cast<double>(limits_.playback_count));
-  Quota::Reservation playback = playbacks_.TryReserve(1, max_count);
-  if (!playback) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "the gateway's descriptors allow only {} playbacks; raise its RLIMIT_NOFILE or worker_threads",
-                     max_count);
+  Quota::Reservation descriptors = descriptors_.TryReserve(
+      delivery == proto::Ticket::DIRECT ? kDescriptorsPerDirectPlayback : kDescriptorsPerPlayback,
+      static_cast<uint64_t>(share * static_cast<double>(limits_.descriptor_count)));
+  if (!descriptors) {
+    return MakeError(
+        ErrorCode::kResourceExhausted,
+        "the gateway's {} descriptors allow no further playback; raise its RLIMIT_NOFILE or worker_threads "
+        "(resource=gateway_descriptors)",
+        limits_.descriptor_count);
   }
-  return std::make_shared<std::pair<Quota::Reservation, Quota::Reservation>>(std::move(bitrate), std::move(playback));
+  return std::make_shared<std::pair<Quota::Reservation, Quota::Reservation>>(std::move(bitrate),
+                                                                             std::move(descriptors));
 }
 
 double GatewayCapacity::GetUnreservedRate() const {
@@ -149,11 +164,7 @@ Duration GatewayCapacity::GetRetryDelay() const {
 GatewayCapacity::Status GatewayCapacity::GetStatus() const {
   const std::scoped_lock lock(mutex_);
   const double reserved_mbit = 1e-6 * static_cast<double>(bitrates_.GetUsage());
-  auto bottleneck = FindBottleneck(Claimant::kNewPlayback);
-  if (const auto playback_count = static_cast<double>(playbacks_.GetUsage()); playback_count > 0) {
-    bottleneck = std::min(
-        bottleneck, {reserved_mbit / playback_count * static_cast<double>(limits_.playback_count), "descriptors"});
-  }
+  const auto bottleneck = FindLimitingResource();
   const double origin_mbit = 1e-6 * GetOriginRate();
   return {kNewPlaybackShare * bottleneck.first, reserved_mbit + origin_mbit, bottleneck.second, origin_mbit};
 }

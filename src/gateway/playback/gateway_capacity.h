@@ -19,13 +19,13 @@ double GetGatewayShare(proto::Ticket::Delivery delivery);
 // Divides a gateway's scarcest resource into the reservations of playbacks and spare capacity. Thread-safe.
 class GatewayCapacity {
  public:
-  // The bitrate that each resource could carry at full use, and the playbacks that the descriptors allow.
+  // The bitrate that each resource could carry at full use, and the descriptors for the connections of players.
   struct Limits {
     double link_mbit = 0;
     double cpu_mbit = HUGE_VAL;
     double peak_cpu_mbit = HUGE_VAL;  // Without the margins of `cpu_mbit`, which spare transfers may use.
     double memory_mbit = HUGE_VAL;
-    uint64_t playback_count = UINT64_MAX;
+    uint64_t descriptor_count = UINT64_MAX;
     bool has_idle_cpu = true;  // For the authorizations and reports of CDN playbacks, which have no bitrate here.
     Duration retry_after{};    // For a refused new playback.
   };
@@ -79,11 +79,13 @@ class GatewayCapacity {
   TimePoint ChargeSpareRate(uint64_t byte_count, TimePoint now, TimePoint& end_time) const;
   // Returns the scarcest of the link, the CPU and the memory.
   [[nodiscard]] std::pair<double, std::string_view> FindBottleneck(Claimant claimant) const;
+  // Also considers the bitrate at which playbacks like the present ones would have all descriptors.
+  [[nodiscard]] std::pair<double, std::string_view> FindLimitingResource() const;
 
   const double takeover_reserve_mbit_;
   Quota bitrates_;
   Quota cdn_bitrates_;
-  Quota playbacks_;
+  Quota descriptors_;
   mutable std::mutex mutex_;  // Guards the remaining members.
   Limits limits_;
   std::optional<double> cluster_limit_mbit_;

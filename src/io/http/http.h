@@ -69,6 +69,9 @@ class HttpServer {
   // `authenticate` sees a request without its body and parameters, and lifts the limits on anonymous bodies and
   // connections. Handlers still authorize each request.
   virtual void SetAuthenticator(HttpAuthenticator authenticate) = 0;
+  // While the server has more than `get_limit()` connections, each newly authenticated one closes some that have been
+  // idle for a few seconds, instead of kHttpIdleTimeout.
+  virtual void SetSoftConnectionLimit(std::function<size_t()> get_limit) = 0;
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 

@@ -44,6 +44,10 @@ class HttpServerImpl final : public HttpServer {
 
   void SetAuthenticator(HttpAuthenticator authenticate) override { authenticate_ = std::move(authenticate); }
 
+  void SetSoftConnectionLimit(std::function<size_t()> get_limit) override {
+    sessions_.SetSoftLimit(std::move(get_limit));
+  }
+
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
  private:

@@ -82,6 +82,7 @@ void HttpSession::AuthenticateRequest() {
 
 void HttpSession::ReadRequest() {
   if (is_closed_) return;
+  idle_start_time_ = TimePoint::max();
   const auto is_complete = http_.ReadMessage(*parser_);
   if (!is_complete) return RejectRequest(is_complete.error());
   if (*is_complete) return parser_->eager() ? DispatchRequest(parser_->release()) : AuthenticateRequest();
@@ -169,6 +170,10 @@ void HttpSession::Abort() {
   is_closed_ = true;
 }
 
+void HttpSession::CloseIfIdle(Duration min_duration) {
+  if (idle_start_time_ <= loop_.Now() - min_duration) SetTimeout({});
+}
+
 SendStatistics HttpSession::GetSendStatistics() const {
   SendStatistics statistics = http_.connection().GetSendStatistics();
   statistics.unsent_bytes += http_.GetOutputLength();
@@ -210,6 +215,7 @@ void HttpSession::FinishResponse() {
   output_reservation_.reset();
   write_timeout_ = kHttpIdleTimeout;
   handler_->OnResponseSent();
+  idle_start_time_ = loop_.Now();
   if (!close_delay_) return WaitForRequest();
   SetTimeout(*close_delay_);
   WaitForInput(&HttpSession::DiscardInput);

@@ -39,6 +39,9 @@ class HttpSession {
   void SendBodyPart(Buffer part);
   // Resets the connection after the current callback. Later output is dropped.
   void Abort();
+  // Closes the connection after the current callback, if no byte of a request has followed the last response for
+  // `min_duration`.
+  void CloseIfIdle(Duration min_duration);
 
   // These three describe the body parts, as those of Channel describe its frames.
   [[nodiscard]] bool IsBlocked() const { return is_blocked_ || is_closed_; }
@@ -74,6 +77,7 @@ class HttpSession {
   std::shared_ptr<void> output_reservation_;
   Duration write_timeout_ = kHttpIdleTimeout;
   std::unique_ptr<HttpParser<true>> parser_;
+  TimePoint idle_start_time_ = TimePoint::max();  // Set from the end of a response to the next input.
   bool is_head_request_ = false;
   size_t missing_body_length_ = 0;  // What SendBodyPart has yet to get.
   bool is_blocked_ = false;

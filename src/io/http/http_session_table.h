@@ -17,8 +17,11 @@ class HttpSessionTable {
       : loop_(loop), limits_(limits), create_handler_(std::move(create_handler)) {}
 
   void AddConnection(std::unique_ptr<Connection> connection);
+  // See HttpServer::SetSoftConnectionLimit.
+  void SetSoftLimit(std::function<size_t()> get_limit) { get_soft_limit_ = std::move(get_limit); }
 
  private:
+  void CloseIdleSessions();
   void AssignClient(uint64_t id, ClientKey client);
   void RemoveSession(uint64_t id);
 
@@ -28,6 +31,8 @@ class HttpSessionTable {
   ClientConnections clients_;
   std::map<uint64_t, HttpSession> sessions_;
   uint64_t last_session_id_ = 0;
+  std::function<size_t()> get_soft_limit_ = [] { return SIZE_MAX; };
+  uint64_t last_examined_id_ = 0;  // By CloseIdleSessions.
 };
 
 }  // namespace stripecast

@@ -1,8 +1,13 @@
 """Gateways refuse new playbacks before any of their resources runs out."""
 
 import json
+import re
 import resource
+import select
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from typing import Any
+from urllib.parse import urljoin, urlsplit
 
 import pytest
 
@@ -17,6 +22,13 @@ def list_gateways(cluster: LocalCluster) -> list[Any]:
     return list(cluster.request("GET", "/v1/status").json["gateways"])
 
 
+def limit_descriptors(cluster: LocalCluster, count: int) -> None:
+    """The gateway must have a playback of less than 1 Mbit/s."""
+    resource.prlimit(cluster.get_status()["gateways"][0]["pid"], resource.RLIMIT_NOFILE, (count, count))
+    wait_until(lambda: 0 < list_gateways(cluster)[0]["capacity_mbit"] < count / 4, "the gateway has its limit")
+    assert list_gateways(cluster)[0]["limiting_resource"] == "descriptors"
+
+
 def test_small_cache_limits_the_playbacks(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster({"gateway.cache_mib": 1}, group_size=3, spares=0)
     assert "of memory" in start_until_refused(cluster, ingest_film(cluster, make_film()))
@@ -29,10 +41,45 @@ def test_gateway_that_is_short_of_descriptors_serves_those_it_admits(
     cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=0)
     url = ingest_film(cluster, make_film(bitrate_mbit=0.2))
     client = HlsClient(cluster, url)
-    resource.prlimit(cluster.get_status()["gateways"][0]["pid"], resource.RLIMIT_NOFILE, (160, 160))
-    wait_until(lambda: list_gateways(cluster)[0]["limiting_resource"] == "descriptors", "the gateway has its limit")
+    limit_descriptors(cluster, 160)
     assert "descriptors" in start_until_refused(cluster, url)
     assert b"mdat" in client.fetch_body("0/0/3.m4s")
+
+
+def test_a_direct_playback_reserves_two_descriptors(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, group_size=3, spares=0)
+    url = ingest_film(cluster, make_film(bitrate_mbit=0.2))
+    HlsClient(cluster, url).report_position(0, "paused")
+    limit_descriptors(cluster, 160)
+    playback_count = 0
+    while (response := cluster.request("POST", urljoin(url, "playbacks"), {"delivery": "direct"}, None)).status == 200:
+        playback_count += 1
+    match = re.search(r"(\d+) descriptors.*\(resource=gateway_descriptors\)$", response.json["error"]["message"])
+    assert match and playback_count == (int(0.85 * int(match[1])) - 4) // 2
+
+
+def test_idle_connections_yield_their_descriptors(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.worker_threads": 1}, group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, make_film(bitrate_mbit=0.2)))
+    limit_descriptors(cluster, 160)
+    target = urlsplit(urljoin(client.base_url, "0/0/init.mp4"))
+
+    def fetch_file(connection: HTTPConnection) -> HTTPConnection:
+        connection.request("GET", target.path)
+        assert b"moov" in connection.getresponse().read()
+        return connection
+
+    with ExitStack() as stack:
+        connections = [stack.enter_context(closing(fetch_file(HTTPConnection(target.netloc)))) for _ in range(80)]
+        busy_connection = connections.pop(0)
+
+        def is_any_closed() -> bool:
+            fetch_file(busy_connection)  # It raises an error if the gateway has closed the connection.
+            fetch_file(HTTPConnection(target.netloc)).close()
+            return bool(select.select([connection.sock for connection in connections], [], [], 0)[0])
+
+        wait_until(is_any_closed, "an idle connection is closed before its timeout of 60 s", timeout_s=30)
+        fetch_file(busy_connection)
 
 
 def test_gateways_reserve_for_the_loss_of_one(start_cluster: StartCluster, make_film: MakeFilm) -> None:
