@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <queue>
 
 #include "headend/placement/policy/plan.h"
@@ -8,8 +9,8 @@ namespace {
 
 constexpr uint32_t kMaxActiveMirrorsPerGroup = 16;
 constexpr size_t kMaxBlockedAdditions = 64;
-// The whole budget is released when a group's current demand, priced without mirrors, reaches this utilization.
-constexpr double kFullBudgetUtilization = 1.3;
+// The whole budget is released when a group's current demand would fill it with this share of its chains' traffic.
+constexpr double kRemainingChainShare = 0.155;
 // A layer that saves this share of a group's capacity may use the reserve and the unreleased budget.
 constexpr double kMajorSaving = 0.002;
 // A group that refuses viewers below this utilization is limited by its busiest link.
@@ -49,7 +50,12 @@ class MirrorPlanner {
  public:
   explicit MirrorPlanner(Plan& plan) : plan_(plan), snapshot_(plan.snapshot) {
     const std::vector<double> utilizations = GetUnmirroredUtilizations(snapshot_);
-    const double released_share = std::ranges::max(utilizations) / snapshot_.growth_factor / kFullBudgetUtilization;
+    double released_share = 0;
+    for (size_t group = 0; group < utilizations.size(); ++group) {
+      const double cost = snapshot_.groups[group].level_costs.front();
+      const double mirrored_utilization = utilizations[group] * std::lerp(1, cost, kRemainingChainShare) / cost;
+      released_share = std::max(released_share, mirrored_utilization / snapshot_.growth_factor);
+    }
     withheld_bytes_ = std::max(plan.GetReserveBytes(), (1 - released_share) * plan.GetAdditionBytes());
     for (size_t title = 0; title < snapshot_.titles.size(); ++title) {
       for (size_t copy = 0; copy < snapshot_.titles[title].copies.size(); ++copy) {
