@@ -33,9 +33,11 @@ constexpr uint32_t kMaxStreamCount = 1'000'000;
 DegradedCost GetProfileCost(GroupLayout layout, const StreamProfile& profile) {
   DegradedCost cost =
       GetDegradedCost(layout.scheme(), profile.mirror_level, profile.viewer_xor, layout.reserved_fault_count());
+  cost = {std::max(cost.transfer_count, profile.lower_video_cost.transfer_count),
+          std::max(cost.read_count, profile.lower_video_cost.read_count)};
   cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
   if (profile.audio.bits_per_second == 0) return cost;
-  const DegradedCost audio_cost = GetProfileCost(layout, {});
+  const DegradedCost audio_cost = profile.audio.cost.value_or(GetProfileCost(layout, {}));
   const double audio_share = profile.audio.bits_per_second / profile.bits_per_second;
   cost.transfer_count =
       std::lerp(cost.transfer_count, audio_cost.transfer_count + (profile.audio.is_relayed ? 1 : 0), audio_share);

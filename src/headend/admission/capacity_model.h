@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/refusal.h"
 #include "erasure/group_layout.h"
@@ -26,10 +27,11 @@ struct GroupResources {
   uint32_t gateway_count = 0;
 };
 
-// The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix or from layers.
+// The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix.
 struct AudioProfile {
   double bits_per_second = 0;
-  bool is_relayed = false;  // The video's sender fetches it from another node.
+  bool is_relayed = false;           // The video's sender fetches it from another node.
+  std::optional<DegradedCost> cost;  // If absent, that without mirror layers.
 };
 
 struct StreamProfile {
@@ -39,6 +41,7 @@ struct StreamProfile {
   ViewerXor viewer_xor = ViewerXor::kNone;
   double partial_saving = 0;  // See proto::RenditionInfo.
   AudioProfile audio;
+  DegradedCost lower_video_cost;  // The highest of the lower renditions', for each bit of the reserved one.
 };
 
 // The work that a set of streams gives a whole group under its reserved faults, in bits per second. Loads add up.

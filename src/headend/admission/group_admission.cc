@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
-#include "auth/track_mask.h"
 #include "headend/accounts/shard_entry.h"
+#include "headend/admission/mirror_pricing.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {
@@ -13,6 +13,7 @@ namespace {
 
 // The stream by which the capacity of an idle group is stated.
 constexpr double kTypicalBitsPerSecond = 4e6;
+constexpr double kMinDemand = 1;  // In bits per second. Less is a rounding error.
 constexpr Duration kCopyReserveDuration = 2s;
 // More frequent resumes of one stream delay no other.
 constexpr Duration kMinResumeInterval = 5s;
@@ -128,7 +129,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
-  const Reservation reservation = MakeReservation(context_.catalog, record, resources.scheme);
+  const Reservation reservation = MakeReservation(context_.catalog, record, table_.layout());
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
@@ -244,12 +245,9 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
   Reservation reservation = *FindReservation(GetStreamId(record));
   const uint64_t previous_epoch = reservation.resume_epoch;
   // A new viewer may have other tracks. They differ only in audio and subtitles, so it is not refused for that.
-  if (HasTracks(record.ticket()) && FindRendition(context_.catalog, record.ticket()) != nullptr) {
-    const uint32_t mirror_level = record.ticket().replica_id() == std::to_underlying(reservation.replica.id)
-                                      ? reservation.profile.mirror_level
-                                      : 0;
-    reservation = MakeReservation(context_.catalog, record, table_.scheme());
-    reservation.profile.mirror_level = mirror_level;
+  if (FindRendition(context_.catalog, record.ticket()) != nullptr) {
+    const Reservation previous = std::exchange(reservation, MakeReservation(context_.catalog, record, table_.layout()));
+    MirrorPricing(context_.catalog, table_.layout()).InheritPrice(previous, reservation);
   }
   const WallTime now = context_.loop.GetWallTime();
   reservation.resume_epoch = GetNextEpoch(std::max(previous_epoch, record.ticket().resume_epoch()), now);
@@ -310,12 +308,15 @@ proto::AdmissionStatus GroupAdmission::GetStatus() const {
 
 proto::GroupDemand GroupAdmission::GetDemand() {
   std::map<ReplicaId, proto::ReplicaDemand> replicas;
-  for (const auto& [id, usage] : table_.replicas()) replicas[id].set_admitted_bits_per_second(usage.bits_per_second);
+  for (const auto& [id, coverage] : table_.coverages()) {
+    if (coverage.demand >= kMinDemand) replicas[id].set_admitted_bits_per_second(coverage.demand);
+  }
   for (const auto& [id, rate] : refusals_.GetWaitingRates(context_.loop.Now())) {
     replicas[id].set_refused_bits_per_second(static_cast<double>(rate));
   }
   proto::GroupDemand demand;
   demand.set_group(group_);
+  demand.set_requested_share(table_.GetRequestedShare());
   demand.set_is_limited_by_backlog(forecast_.IsLimitedByBacklog(context_.loop.GetWallTime()));
   const auto [stream_count, mean_load] = EstimateCapacity(GetResources(), table_.load());
   demand.set_capacity_bits_per_second(table_.size() == 0 ? ComputeBudget(GetResources())
@@ -328,10 +329,9 @@ proto::GroupDemand GroupAdmission::GetDemand() {
 }
 
 ReplicaPins GroupAdmission::GetReplicaPins(ReplicaId replica) const {
-  const auto usage = table_.replicas().find(replica);
-  const size_t covering_count = table_.CountCoveringReservations(replica);
-  if (usage == table_.replicas().end()) return {covering_count};
-  return {usage->second.reservation_count + covering_count, usage->second.GetPinnedMirrorLevel()};
+  const auto coverage = table_.coverages().find(replica);
+  if (coverage == table_.coverages().end()) return {};
+  return {coverage->second.reservation_count, coverage->second.GetPinnedMirrorLevel()};
 }
 
 }  // namespace stripecast

@@ -12,10 +12,14 @@ constexpr double kDiscardAveragingSeconds = 30;
 
 }  // namespace
 
-uint32_t ReplicaUsage::GetPinnedMirrorLevel() const {
+uint32_t ReplicaCoverage::GetPinnedMirrorLevel() const {
   auto level = static_cast<uint32_t>(counts_by_mirror_level.size() - 1);
   while (level > 0 && counts_by_mirror_level[level] == 0) --level;
   return level;
+}
+
+double ReservationTable::GetRequestedShare() const {
+  return load_.played_rate > 0 ? std::clamp(requested_rate_ / load_.played_rate, 0.0, 1.0) : 0;
 }
 
 const Reservation* ReservationTable::FindReservation(StreamId id) const {
@@ -23,8 +27,13 @@ const Reservation* ReservationTable::FindReservation(StreamId id) const {
   return entry == entries_.end() ? nullptr : &entry->second.reservation;
 }
 
-size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
-  return covering_counts_.contains(replica) ? covering_counts_.at(replica) : 0;
+std::vector<StreamId> ReservationTable::ListStreams(absl::FunctionRef<bool(const Reservation&)> predicate) const {
+  std::vector<StreamId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (predicate(entry.reservation)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
@@ -39,6 +48,7 @@ void ReservationTable::EraseReservation(StreamId id) {
   if (!entries_.empty()) return;
   // Discards rounding errors.
   load_ = cdn_load_ = {};
+  requested_rate_ = 0;
 }
 
 StreamLoad ReservationTable::AddOriginLoad(const StreamLoad& cdn_load) const {
@@ -60,10 +70,10 @@ void ReservationTable::UpdateOrigin(Duration elapsed, double origin_rate, double
   origin_.Update(elapsed, origin_rate, cdn_load_.played_rate, min_link_rate / max_cost);
 }
 
-void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
+void ReservationTable::RepriceReservation(StreamId id, absl::FunctionRef<void(Reservation&)> update_price) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
-  entry.reservation.profile.mirror_level = mirror_level;
+  update_price(entry.reservation);
   entry.load = ComputeStreamLoad(layout_, entry.reservation.profile);
   AccountEntry(entry, 1);
 }
@@ -140,19 +150,31 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   const Reservation& reservation = entry.reservation;
   (reservation.is_cdn ? cdn_load_ : load_).Add(entry.load, sign);
+  if (reservation.requests_units && !reservation.is_cdn) requested_rate_ += sign * entry.load.played_rate;
   ReplicaUsage& usage = replicas_[reservation.replica.id];
   usage.shape = reservation.replica;
   usage.reservation_count += sign;
   if (!reservation.is_cdn) usage.bits_per_second += sign * reservation.profile.bits_per_second;
-  usage.counts_by_mirror_level.at(reservation.profile.mirror_level) += sign;
   if (!entry.is_paused && !reservation.is_cdn) {
     usage.audience.AddStream(reservation.GetCohortKey(), reservation.profile.bits_per_second, sign);
     usage.playing_load.Add(entry.load, sign);
   }
   if (usage.reservation_count == 0) replicas_.erase(reservation.replica.id);
+
+  const auto add_coverage = [&](ReplicaId replica, double demand, uint32_t mirror_level) {
+    ReplicaCoverage& coverage = coverages_[replica];
+    if (!reservation.is_cdn) coverage.demand += sign * demand;
+    coverage.counts_by_mirror_level.at(mirror_level) += sign;
+    if ((coverage.reservation_count += sign) == 0) coverages_.erase(replica);
+  };
+  double main_demand = reservation.profile.bits_per_second;
   for (const ReplicaId replica : reservation.covered_replicas) {
-    if ((covering_counts_[replica] += sign) == 0) covering_counts_.erase(replica);
+    const auto priced = std::ranges::find(reservation.priced_tracks, replica, &PricedTrack::id);
+    const PricedTrack track = priced == reservation.priced_tracks.end() ? PricedTrack() : *priced;
+    add_coverage(replica, track.demand, track.mirror_level);
+    main_demand -= track.demand;
   }
+  add_coverage(reservation.replica.id, main_demand, reservation.profile.mirror_level);
 }
 
 }  // namespace stripecast

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -23,6 +25,16 @@ struct ReplicaShape {
   double partial_saving = 0;  // See proto::RenditionInfo.
 };
 
+// An audio track or a lower rendition whose mirror layers the price of a stream may depend on; see MirrorPricing.
+struct PricedTrack {
+  ReplicaId id{};
+  bool is_audio = false;
+  double bits_per_second = 0;
+  // The part of the stream's bitrate that counts for this replica instead of the main one, so that it gets layers too.
+  double demand = 0;
+  uint32_t mirror_level = 0;
+};
+
 struct Reservation {
   [[nodiscard]] CohortKey GetCohortKey() const { return CohortKey::ForStream(phase, profile, is_cached); }
 
@@ -36,15 +48,26 @@ struct Reservation {
   bool is_cached = false;  // See CohortKey.
   bool is_cdn = false;     // It loads the group only through the OriginReservation.
   int64_t admission_unix_us = 0;
+  // These three are for MirrorPricing.
+  bool requests_units = false;
+  std::vector<PricedTrack> priced_tracks;
+  std::optional<uint64_t> priced_revision;  // The TitleRecord.revision that it last applied.
 };
 
-struct ReplicaUsage {
+// The reservations that cover a replica, as their main one or not.
+struct ReplicaCoverage {
   [[nodiscard]] uint32_t GetPinnedMirrorLevel() const;
 
+  size_t reservation_count = 0;
+  double demand = 0;  // In bits per second. The sum over all replicas is the played rate without CDNs.
+  std::array<uint32_t, kMaxMirrorLevel + 1> counts_by_mirror_level{};
+};
+
+// The reservations whose main replica it is.
+struct ReplicaUsage {
   ReplicaShape shape;
   size_t reservation_count = 0;
   double bits_per_second = 0;
-  std::array<uint32_t, kMaxMirrorLevel + 1> counts_by_mirror_level{};
   Audience audience;        // The streams that are not paused.
   StreamLoad playing_load;  // Of the same streams.
 };
@@ -61,13 +84,16 @@ class ReservationTable {
   [[nodiscard]] StreamLoad load() const { return AddOriginLoad(cdn_load_); }
   // Returns what load() would be with one more reservation.
   [[nodiscard]] StreamLoad ComputeLoadWith(const Reservation& reservation) const;
+  // Returns the share of the played rate that is of reservations with `requests_units`.
+  [[nodiscard]] double GetRequestedShare() const;
   // See GroupResources::discard_rate.
   [[nodiscard]] double discard_rate() const { return discard_rate_; }
   [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
-  // Returns the number of reservations that have `replica` among their covered_replicas.
-  [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
+  [[nodiscard]] const std::map<ReplicaId, ReplicaCoverage>& coverages() const { return coverages_; }
   // Returns null if the stream has none. Any change of the table invalidates the result.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
+  // Returns the streams whose reservations satisfy `predicate`, in ascending order.
+  [[nodiscard]] std::vector<StreamId> ListStreams(absl::FunctionRef<bool(const Reservation&)> predicate) const;
 
   // Calls `visit(id, reservation)` for each, in no defined order. It must not change the table.
   void VisitReservations(const auto& visit) const {
@@ -77,7 +103,8 @@ class ReservationTable {
   // Adds or replaces a reservation without checking capacity, and restarts its expiry.
   void PutReservation(StreamId id, const Reservation& reservation);
   void EraseReservation(StreamId id);
-  void SetMirrorLevel(StreamId id, uint32_t mirror_level);
+  // Lets `update_price` change the reservation's profile and mirror levels, without restarting its expiry.
+  void RepriceReservation(StreamId id, absl::FunctionRef<void(Reservation&)> update_price);
   // See OriginReservation::Update. `min_link_rate` includes the cost of reconstructions.
   void UpdateOrigin(Duration elapsed, double origin_rate, double min_link_rate);
   // Counts the viewer's buffer as discarded if `phase` is that of a seek.
@@ -119,10 +146,11 @@ class ReservationTable {
   Duration clock_{};
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;
-  std::map<ReplicaId, size_t> covering_counts_;
+  std::map<ReplicaId, ReplicaCoverage> coverages_;
   StreamLoad load_;
   StreamLoad cdn_load_;  // Of the CDN streams, as if every request missed. `load_` has the others.
   OriginReservation origin_;
+  double requested_rate_ = 0;
   double discard_rate_ = 0;
 };
 

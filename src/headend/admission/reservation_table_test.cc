@@ -17,11 +17,11 @@ void AddStreams(ReservationTable& table, uint64_t stream_count) {
 TEST(ReservationTableTest, RepricesAndPinsARaisedMirrorLevel) {
   ReservationTable table{GroupLayout(ErasureScheme(8))};
   AddStreams(table, 2);
-  table.SetMirrorLevel(StreamId{0}, 6);
+  table.RepriceReservation(StreamId{0}, [](Reservation& repriced) { repriced.profile.mirror_level = 6; });
   EXPECT_NEAR(table.load().link_rate, 4e6 + 5.5e6, 1);
-  EXPECT_EQ(table.replicas().at(ReplicaId{1}).GetPinnedMirrorLevel(), 6);
+  EXPECT_EQ(table.coverages().at(ReplicaId{1}).GetPinnedMirrorLevel(), 6);
   table.EraseReservation(StreamId{0});
-  EXPECT_EQ(table.replicas().at(ReplicaId{1}).GetPinnedMirrorLevel(), 0);
+  EXPECT_EQ(table.coverages().at(ReplicaId{1}).GetPinnedMirrorLevel(), 0);
   table.EraseReservation(StreamId{1});
   EXPECT_TRUE(table.replicas().empty());
 }

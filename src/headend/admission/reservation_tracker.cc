@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "auth/ticket_renditions.h"
+#include "headend/admission/mirror_pricing.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
 #include "protocol/group_config.h"
@@ -45,7 +46,7 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
   return &version->renditions(static_cast<int>(ticket.rendition()));
 }
 
-Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, ErasureScheme scheme) {
+Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, GroupLayout layout) {
   const proto::Ticket& ticket = record.ticket();
   const proto::TitleRecord& title = *catalog.FindById(TitleId{ticket.title_id()});
   const proto::RenditionInfo& rendition = *FindRendition(catalog, ticket);
@@ -56,25 +57,31 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
     if (replica != nullptr && replica->info().replica_id() != ticket.replica_id())
       covered_replicas.push_back(GetReplicaId(*replica));
   }
-  return {.resume_epoch = ticket.resume_epoch(),
-          .replica = {.id = ReplicaId{ticket.replica_id()},
-                      .map = {scheme, ticket.seed(), rendition.unit_count()},
-                      .duration = Duration(rendition.duration_us()),
-                      .bits_per_second = GetMeanBitrate(rendition),
-                      .max_unit_length = rendition.max_unit_length(),
-                      .partial_saving = rendition.partial_saving()},
-          .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
-                      .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
-                      .mirror_level = ticket.mirror_level(),
-                      .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefixAndQ : ViewerXor::kNone,
-                      .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0,
-                      .audio = GetAudioProfile(title, ticket)},
-          .phase = GetUpdateTime(record) - Duration(record.position_us()),
-          .covered_replicas = std::move(covered_replicas),
-          .pauses_without_connection = PausesWithoutConnection(record),
-          .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0,
-          .is_cdn = ticket.delivery() == proto::Ticket::CDN,
-          .admission_unix_us = ticket.admission_unix_us()};
+  Reservation reservation{
+      .resume_epoch = ticket.resume_epoch(),
+      .replica = {.id = ReplicaId{ticket.replica_id()},
+                  .map = {layout.scheme(), ticket.seed(), rendition.unit_count()},
+                  .duration = Duration(rendition.duration_us()),
+                  .bits_per_second = GetMeanBitrate(rendition),
+                  .max_unit_length = rendition.max_unit_length(),
+                  .partial_saving = rendition.partial_saving()},
+      .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
+                  .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
+                  .mirror_level = ticket.mirror_level(),
+                  .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefixAndQ : ViewerXor::kNone,
+                  .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0,
+                  .audio = GetAudioProfile(title, ticket)},
+      .phase = GetUpdateTime(record) - Duration(record.position_us()),
+      .covered_replicas = std::move(covered_replicas),
+      .pauses_without_connection = PausesWithoutConnection(record),
+      .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0,
+      .is_cdn = ticket.delivery() == proto::Ticket::CDN,
+      .admission_unix_us = ticket.admission_unix_us(),
+      .requests_units = RequestsUnits(ticket)};
+  if (reservation.requests_units)
+    reservation.priced_tracks = ListPricedTracks(title, ticket, reservation.replica.bits_per_second, layout);
+  MirrorPricing(catalog, layout).UpdatePrice(reservation);
+  return reservation;
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,
@@ -132,7 +139,9 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
         // The writer's clock may have been ahead.
         proto::StreamRecord current_record = *record;
         SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
-        table_.PutReservation(id, MakeReservation(context_.catalog, current_record, scheme_));
+        Reservation reservation = MakeReservation(context_.catalog, current_record, table_.layout());
+        MirrorPricing(context_.catalog, table_.layout()).RecoverPrice(reservation);
+        table_.PutReservation(id, reservation);
         table_.RecordConnection(id, record->is_paused());
         on_change_(id);
       }
@@ -198,12 +207,19 @@ void ReservationTracker::RaiseMirrorLevel(StreamId id, const Reservation& reserv
   if (title == nullptr) return;
   const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica.id);
   if (mirror_level <= std::max(replica->info().mirror_level(), replica->retained_mirror_level())) {
-    table_.SetMirrorLevel(id, mirror_level);
+    table_.RepriceReservation(id, [&](Reservation& repriced) { repriced.profile.mirror_level = mirror_level; });
   }
+}
+
+void ReservationTracker::RepriceRequestingStreams() {
+  MirrorPricing pricing(context_.catalog, table_.layout());
+  for (const StreamId id : table_.ListStreams(std::bind_front(&MirrorPricing::IsOutdated, &pricing)))
+    table_.RepriceReservation(id, std::bind_front(&MirrorPricing::UpdatePrice, &pricing));
 }
 
 void ReservationTracker::FinishPollRound() {
   next_slot_ = 0;
+  RepriceRequestingStreams();
   for (const StreamId id : std::exchange(unknown_ids_, {})) ReconcileStream(id, [](const Result<>&) {});
   // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
   if (!QuorumPolicy(scheme_).IsReadQuorum(std::exchange(answered_slots_, 0))) return;

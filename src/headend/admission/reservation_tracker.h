@@ -17,7 +17,7 @@ inline bool PausesWithoutConnection(const proto::StreamRecord& record) {
 }
 
 // FindRendition must succeed for the record's ticket.
-Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, ErasureScheme scheme);
+Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecord& record, GroupLayout layout);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.
@@ -44,6 +44,7 @@ class ReservationTracker {
   void PollNextNode();
   void HandleViewers(const proto::ViewerList& viewers);
   void RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level);
+  void RepriceRequestingStreams();
   void FinishPollRound();
   // The polls may have missed a pause, its end or a close just before the gateway's connections ended.
   Task<> ReadPauseState(StreamId id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <vector>
 
 #include "erasure/group_layout.h"
@@ -9,12 +10,15 @@ namespace stripecast {
 
 // What the cluster's reconstruction method lets the policy assume and build.
 struct CostModel {
-  // Returns GroupSnapshot::level_costs.
-  [[nodiscard]] std::vector<double> GetLevelCosts(GroupLayout layout) const {
+  // Returns GroupSnapshot::level_costs. See proto::GroupDemand for `requested_share`.
+  [[nodiscard]] std::vector<double> GetLevelCosts(GroupLayout layout, double requested_share = 0) const {
     const ErasureScheme scheme = layout.scheme();
     std::vector<double> costs(has_mirrors ? scheme.GetMaxMirrorLevel() + 1 : 1);
     for (uint32_t level = 0; level < costs.size(); ++level) {
-      costs[level] = GetDegradedCost(scheme, level, viewer_xor, layout.reserved_fault_count()).transfer_count;
+      const auto get_cost = [&](ViewerXor sums) {
+        return GetDegradedCost(scheme, level, sums, layout.reserved_fault_count()).transfer_count;
+      };
+      costs[level] = std::lerp(get_cost(viewer_xor), get_cost(ViewerXor::kNone), requested_share);
     }
     return costs;
   }

@@ -45,7 +45,7 @@ bool DemandReporter::IsRequested(const proto::TitleRecord& title) const {
 }
 
 void DemandReporter::AddGroup(proto::GroupDemand demand, GroupLayout layout, proto::DemandReport& report) const {
-  const std::vector<double> costs = cost_model_.GetLevelCosts(layout);
+  const std::vector<double> costs = cost_model_.GetLevelCosts(layout, demand.requested_share());
   google::protobuf::RepeatedPtrField<proto::ReplicaDemand> entries;
   entries.Swap(demand.mutable_replicas());
   std::vector<IndexedReplica> replicas;  // One for each entry.

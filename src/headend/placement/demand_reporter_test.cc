@@ -58,5 +58,11 @@ TEST_F(DemandReporterTest, ListsOnlyTheHottestTitlesAndTheRequestedOnes) {
   EXPECT_EQ(ListReportedIds(request), expected_ids);
 }
 
+TEST(CostModelTest, ARequestedShareHasNoPrefixXor) {
+  const GroupLayout layout{ErasureScheme(8)};
+  EXPECT_DOUBLE_EQ(CostModel().GetLevelCosts(layout, 0).front(), 1.375);
+  EXPECT_DOUBLE_EQ(CostModel().GetLevelCosts(layout, 0.5).front(), (1.375 + 1.75) / 2);
+}
+
 }  // namespace
 }  // namespace stripecast

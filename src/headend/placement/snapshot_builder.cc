@@ -14,7 +14,7 @@ double GetCrowdBitrate(const proto::RenditionInfo& storage) {
 
 SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index,
                                  CostModel cost_model)
-    : groups_(groups), index_(index) {
+    : groups_(groups), index_(index), cost_model_(cost_model) {
   snapshot_.title_bytes = index.totals().data_bytes;
   snapshot_.base_bytes = index.totals().data_bytes + index.totals().parity_bytes;
   for (const auto& [group_index, space] : GetGroupSpaces(groups, index)) {
@@ -57,6 +57,8 @@ void SnapshotBuilder::AddDemand(const proto::GroupDemand& demand) {
   if (!groups_.contains(demand.group())) return;
   GroupSnapshot& group = snapshot_.groups[demand.group()];
   group.capacity = demand.capacity_bits_per_second();
+  group.level_costs =
+      cost_model_.GetLevelCosts(GetGroupLayout(groups_.at(demand.group()).config), demand.requested_share());
   group.is_limited_by_backlog = demand.is_limited_by_backlog();
   group.unlisted_bitrate = demand.unlisted_bits_per_second();
   group.unlisted_load = demand.unlisted_load();

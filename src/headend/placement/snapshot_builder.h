@@ -30,6 +30,7 @@ class SnapshotBuilder {
 
   const std::map<GroupIndex, GroupView>& groups_;
   const CatalogIndex& index_;
+  CostModel cost_model_;
   DemandSnapshot snapshot_;
   absl::flat_hash_map<TitleId, size_t> title_indexes_;
 };

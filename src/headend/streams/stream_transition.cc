@@ -21,11 +21,6 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
   if (request.issue_unix_ms() != 0) ticket.set_issue_unix_ms(std::min(ticket.issue_unix_ms(), request.issue_unix_ms()));
 }
 
-// Neither a loader nor a gateway, whose viewers have a signed URL, keeps a prefix XOR.
-bool RequestsUnits(const proto::ViewerRequest& request) {
-  return request.delivery() == proto::Ticket::DIRECT || (IsAdaptive(request) && request.link_id() != 0);
-}
-
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
   record.mutable_ticket()->set_delivery(request.delivery());

@@ -115,6 +115,87 @@ TEST_F(TrackAdmissionTest, APlaybackCoversAllTracksButHigherVideo) {
   EXPECT_EQ(downgraded->bits_per_second, 1'384'000);
 }
 
+class MirrorPricingTest : public TrackAdmissionTest {
+ protected:
+  static constexpr double kVideoRate = 4e6;
+  static constexpr double kAudioRate = 384e3;
+
+  // Admits the stream of a loader. Later calls of GetLinkRate are relative to this price.
+  Admission AdmitLoader() {
+    const Admission admission = Admit({.is_adaptive = true, .is_direct = true}).value();
+    utilization_per_rate_ = headends[0]->get_status(0).utilization() / (1.75 * (kVideoRate + kAudioRate));
+    return admission;
+  }
+  double GetLinkRate(size_t headend = 0) {
+    return headends[headend]->get_status(0).utilization() / utilization_per_rate_;
+  }
+  uint32_t GetPinnedLevel(uint32_t track, size_t headend = 0) {
+    return headends[headend]->streams->GetReplicaPins(0, ReplicaId{100 + track}).value().max_mirror_level;
+  }
+  void SetLevels(int track, uint32_t mirror_level, uint32_t retained_level = 0) {
+    catalog.title.mutable_replicas(track)->mutable_info()->set_mirror_level(mirror_level);
+    catalog.title.mutable_replicas(track)->set_retained_mirror_level(retained_level);
+    catalog.title.set_revision(catalog.title.revision() + 1);
+    world.RunFor(2s);
+  }
+
+ private:
+  double utilization_per_rate_ = 0;
+};
+
+TEST_F(MirrorPricingTest, ALoaderCostsItsCostliestVideoAndAudio) {
+  version().mutable_tracks(1)->mutable_storage()->set_data_bytes(3'000'000 * kDurationSeconds / 8);
+  AdmitLoader();
+  SetLevels(0, 6);
+  EXPECT_NEAR(GetLinkRate(), 1.75 * (3e6 + kAudioRate), 1);
+  SetLevels(1, 6);
+  EXPECT_NEAR(GetLinkRate(), kVideoRate + (1.75 * kAudioRate), 1);
+  SetLevels(3, 6);
+  EXPECT_NEAR(GetLinkRate(), kVideoRate + kAudioRate, 1);
+}
+
+TEST_F(MirrorPricingTest, WithdrawnLayersStayPinnedThroughAResumeAndAChangeOfOwner) {
+  const Admission admission = AdmitLoader();
+  for (const int track : {0, 3}) SetLevels(track, 6);
+  for (const int track : {0, 3}) SetLevels(track, 0, /*retained_level=*/6);
+  ASSERT_TRUE(Resume(admission, {.is_adaptive = true, .is_direct = true}));
+  EXPECT_NEAR(GetLinkRate(), kVideoRate + kAudioRate, 1);
+  SetOwner(0, 1);
+  EXPECT_NEAR(GetLinkRate(1), kVideoRate + kAudioRate, 1);
+  EXPECT_EQ(GetPinnedLevel(0, 1), 6);
+  EXPECT_EQ(GetPinnedLevel(3, 1), 6);
+  SetLevels(0, 0);  // The previous owner has released them.
+  EXPECT_NEAR(GetLinkRate(1), (1.75 * kVideoRate) + kAudioRate, 1);
+}
+
+TEST_F(MirrorPricingTest, ANewLoaderPinsNoWithdrawnLayer) {
+  SetLevels(0, 1, /*retained_level=*/6);
+  AdmitLoader();
+  SetLevels(2, 1);
+  EXPECT_EQ(GetPinnedLevel(0), 1);
+}
+
+TEST_F(MirrorPricingTest, ALibraryViewerIsNotRepricedBeforeItUsesALayer) {
+  ASSERT_TRUE(Admit({}));
+  SetLevels(0, 6);
+  EXPECT_EQ(GetPinnedLevel(0), 0);
+}
+
+TEST_F(MirrorPricingTest, EachVideoAndAudioTrackHasAPartOfTheDemand) {
+  AddTrack(proto::TrackInfo::VIDEO, 3'000'000);
+  AdmitLoader();
+  const proto::GroupDemand demand = headends[0]->streams->GetGroupDemand(0).value();
+  std::map<uint64_t, double> rates;
+  for (const auto& replica : demand.replicas()) rates[replica.replica_id()] = replica.admitted_bits_per_second();
+  EXPECT_EQ(rates.size(), 5);
+  EXPECT_NEAR(rates[100] + rates[105] + rates[101], kVideoRate, 1);
+  EXPECT_GT(rates[100] / 4e6, rates[105] / 3e6);
+  EXPECT_GT(rates[105] / 3e6, rates[101] / 1e6);
+  EXPECT_NEAR(rates[102], kAudioRate / 4, 1);
+  EXPECT_NEAR(rates[103], kAudioRate * 3 / 4, 1);
+  EXPECT_EQ(demand.requested_share(), 1);
+}
+
 TEST_F(TrackAdmissionTest, OnlyANewViewerGetsAnAddedTrack) {
   const Admission admission = Admit({.is_adaptive = true}).value();
   BeginRevision();

@@ -27,7 +27,7 @@ class UnitExchange::Delivery final : public UnitDelivery {
 
  private:
   [[nodiscard]] uint32_t GetMirrorLevel() const override {
-    return exchange_.context_.store.GetMirrorLevel(exchange_.replica_id_);
+    return exchange_.context_.store.GetUsableMirrorLevel(*exchange_.stream_->replica, exchange_.request_.unit);
   }
   std::optional<Payload> ConvertData(Payload payload) override {
     return exchange_.media_ ? exchange_.PackageUnit(payload.data) : payload;

@@ -227,6 +227,12 @@ uint32_t ReplicaStore::GetMirrorLevel(ReplicaId id) const {
   return marker != nullptr && IsCommitMarker(*marker) ? marker->replica().mirror_level() : 0;
 }
 
+uint32_t ReplicaStore::GetUsableMirrorLevel(const ReplicaLayout& replica, UnitIndex unit) const {
+  const bool holds_layers = replica.map.GetSlot(PieceId::ForParity(replica.map.GetStripe(unit))) == replica.key.slot;
+  return holds_layers ? std::min(GetStoredMirrorLevel(replica.id), GetTargetMirrorLevel(replica.id))
+                      : GetMirrorLevel(replica.id);
+}
+
 uint32_t ReplicaStore::GetTargetMirrorLevel(ReplicaId id) const {
   if (!marker_log_.IsCommitted(id)) return 0;
   return std::max(GetMirrorLevel(id), marker_log_.FindMarker(id)->target_mirror_level());

@@ -46,6 +46,9 @@ class ReplicaStore {
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
+  // Returns the highest level with which this node can reconstruct `unit`. All layers of a stripe are on the slot of
+  // its P, so that slot can also use those that are kept for admitted streams.
+  [[nodiscard]] uint32_t GetUsableMirrorLevel(const ReplicaLayout& replica, UnitIndex unit) const;
   // The results of GetMirrorLevel are valid while this stays the same.
   [[nodiscard]] uint64_t marker_digest() const { return marker_log_.digest(); }
 

@@ -25,6 +25,11 @@ const Adaptivity kDirect{.is_adaptive = true, .is_direct = true};
 
 class UnitServiceTest : public testing::Test {
  protected:
+  explicit UnitServiceTest(const HeadendOptions& headend = {})
+      : cluster_(world_,
+                 {.headend = headend,
+                  .node = {.unit_listen = "0.0.0.0:7413", .public_url = "https://nodes", .link_mbit = kLinkMbit}}) {}
+
   static void SetUpTestSuite() { spdlog::set_level(spdlog::level::err); }
 
   void SetUp() override {
@@ -127,8 +132,7 @@ class UnitServiceTest : public testing::Test {
   }
 
   SimulatedWorld world_;
-  SimulatedCluster cluster_{
-      world_, {.node = {.unit_listen = "0.0.0.0:7413", .public_url = "https://nodes", .link_mbit = kLinkMbit}}};
+  SimulatedCluster cluster_;
   SimulatedProcess process_{world_, "loader"};
   std::unique_ptr<HeadendClient> headends_ = cluster_.CreateClient(process_);
   StreamApi api_{*headends_};
@@ -364,6 +368,60 @@ TEST_F(UnitServiceTest, AReconstructionIsKeptForAStreamThatFollows) {
     world_.RunFor(2s);
   }
   EXPECT_EQ(GetNode(sender).ReadCounter("stripecast_kept_reconstruction_hits_total"), 1);
+}
+
+// Only a preparation gets mirror layers, and they are withdrawn when it ends.
+class WithdrawnLayerTest : public UnitServiceTest {
+ protected:
+  WithdrawnLayerTest() : UnitServiceTest({.catalog = {.max_storage_overhead = 1, .reclaim_delay = 1s}}) {}
+
+  Json CallApi(const ApiRequest& request) {
+    return world_.Await<Json>([&](auto done) { headends_->Call(request, done); }).value();
+  }
+  int FetchMirrorLevel() {
+    return CallApi({"GET", "/v1/titles/film"})["replicas"][0]["replica"].value("mirror_level", 0);
+  }
+  void KeepReservation(const StreamGrant& grant) {
+    for (UnitIndex unit = 0; unit < kUnitCount; ++unit) {
+      ASSERT_EQ(FetchStatus(grant, unit), 200);
+      world_.RunFor(2s);
+    }
+  }
+  // Returns how many units the group sends in order to deliver unit 0 without its holder.
+  int64_t CountTransfers(const StreamGrant& grant) {
+    const auto count_bytes = [this] {
+      double byte_count = 0;
+      for (SimulatedServer* node : cluster_.ListSlotHolders(0))
+        byte_count += node->ReadCounter("stripecast_egress_bytes_total");
+      return byte_count;
+    };
+    const StripeMap map{ErasureScheme(8), ReadUnverifiedTicket(grant.ticket)->seed(), kUnitCount};
+    const std::string query = fmt::format("deadline_ms=6000&avoid={}", GetSlotBit(GetHolder(grant, 0)));
+    const double initial_byte_count = count_bytes();
+    const auto response = world_.Await<HttpResponse>(
+        [&](auto done) { SendRequest(grant, map.GetSlot(PieceId::ForParity(0)), 0, query, done); });
+    EXPECT_EQ(response.value().status, 200);
+    world_.RunFor(2s);
+    return std::lround((count_bytes() - initial_byte_count) / kUnitLength);
+  }
+};
+
+TEST_F(WithdrawnLayerTest, AStreamGainsNewLayersAndKeepsThemUntilItEnds) {
+  const StreamGrant grant = AdmitStream();
+  EXPECT_EQ(CountTransfers(grant), 7);
+  CallApi({"PUT", "/v1/titles/film/preparation", {{"viewers", 1'000'000}}});
+  KeepReservation(grant);
+  ASSERT_EQ(FetchMirrorLevel(), 6);
+  EXPECT_EQ(CountTransfers(grant), 1);
+
+  CallApi({"DELETE", "/v1/titles/film/preparation"});
+  KeepReservation(grant);
+  ASSERT_EQ(FetchMirrorLevel(), 0);
+  KeepReservation(grant);
+  EXPECT_EQ(CountTransfers(grant), 1);
+
+  world_.RunFor(2min);
+  EXPECT_EQ(CountTransfers(AdmitStream()), 7);
 }
 
 TEST_F(UnitServiceTest, EveryOtherSlotReconstructsAnAvoidedUnit) {
