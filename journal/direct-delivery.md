@@ -125,7 +125,7 @@ because admission already spaces the starts and a common skip keeps that spacing
 
 ## What remains
 
-- Both goals for speed: nginx's CPU figure, and a `system_link_efficiency` of 0.66.
+- nginx's CPU figure. [direct-capacity.md](direct-capacity.md) continues with `system_link_efficiency`.
 - A node cannot probe an HTTP client. If eight connections stall while it has no other viewer, it takes itself for partitioned for 3 s.
 - TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
 - A node is silent while it loads a manifest or defers a request, where a subscription gets notices. A loader's silence timeout must allow for that.
@@ -141,5 +141,5 @@ because admission already spaces the starts and a common skip keeps that spacing
 I had blamed a busy host for nginx getting half of the probe's 7.9. That was wrong: it gets 3.7 on an idle one too. The scenario's shaped links and audio requests are the remaining suspects.
 
 `direct_capacity.json` at 98355c7f gave 0.420, 0.420 and 0.421, with about 4,190 of 7,000 viewers, no stall, starts of 0.18 s at p99, and 10 to 12 of 32 cores busy. So the 0.405 of the busy host was not
-due to its load either. The busiest link carried about 1,000 of 1,400 Mbit/s, and the mean 610. The storage overhead was 1.24 of the permitted 1.38, so mirror layers are missing. The runs did not
-print which resource refused the viewers; find that first.
+due to its load either. The busiest link carried about 1,000 of 1,400 Mbit/s, and the mean 610. I took the storage overhead of 1.24 for missing mirror layers, but the
+[gateways' descriptors](direct-capacity.md) refused the viewers.
