@@ -172,3 +172,11 @@ def test_hls_and_dash_players_share_the_cache(cdn: Cdn) -> None:
     viewer = cdn.start_viewer()
     assert {viewer.fetch_file(path).headers["x-cache"] for path in viewer.video} == {"HIT"}
     assert play_title(url) == expected_checksums
+
+
+def test_nginx_reaches_gateways_with_tls(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.cdn_secrets": [SECRET]}, group_size=3, spares=0, gateways=2, with_tls=True)
+    cluster.run("ingest", make_film(), "--title", "film")
+    with run_edge("nginx", cluster) as address:
+        viewers = [Cdn(cluster, address).start_viewer() for _ in range(2)]
+        assert [viewer.fetch_file(viewer.video[1]).headers["x-cache"] for viewer in viewers] == ["MISS", "HIT"]
