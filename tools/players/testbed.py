@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urljoin
+from xml.etree import ElementTree
 
 from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
@@ -45,6 +46,16 @@ def issue_base_url(cluster: LocalCluster) -> str:
     return issue_url(cluster, TITLE).removesuffix(HLS)
 
 
+def list_dash_segments(manifest: bytes) -> list[str]:
+    """An MPD names the segments by their times, unlike the playlists."""
+    return [
+        template.attrib["media"].replace("$Time$", str(int(run.attrib["t"]) + index * int(run.attrib["d"])))
+        for template in ElementTree.fromstring(manifest).iterfind(".//{*}SegmentTemplate")
+        for run in template.iterfind(".//{*}S")
+        for index in range(int(run.attrib["r"]) + 1)
+    ]
+
+
 def copy_presentation(cluster: LocalCluster, output_directory: Path) -> None:
     """Writes the manifests and segments that the gateway serves."""
     client = HlsClient(cluster, issue_url(cluster, TITLE))
@@ -56,6 +67,9 @@ def copy_presentation(cluster: LocalCluster, output_directory: Path) -> None:
         if path.endswith(".m3u8"):
             for attribute_uri, line_uri in re.findall(r'URI="(.+?)"|^([^#\n].*)', content.decode(), re.MULTILINE):
                 copy_file(urljoin(path, attribute_uri or line_uri))
+        if path == DASH:
+            for segment_path in list_dash_segments(content):
+                copy_file(segment_path)
 
     copy_file(HLS)
     copy_file(DASH)
