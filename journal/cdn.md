@@ -29,6 +29,8 @@ and the origin accepts no other name. Media playlists are under `/cdn/`, althoug
 A miss uses the ticket of the viewer that caused it, so the origin checks revocations at once, and paces each viewer as it does without a CDN. The gateway's link has no priorities, so there the
 reservation is a queue. A gateway fetches a unit separately for CDNs: another player that joined such a fetch would inherit its priority.
 
+In the simulator, 280 CDN viewers lose their cache beside a dead node, in a group that 78 library viewers have filled. None of those stalls; without the lower priority, all do.
+
 The first formula scaled the measured share of misses by the playbacks' present bitrates. On paper, it admitted 2.5 times the capacity in the first half second of a cold start, because
 playbacks count before their first bytes do. Now the bitrate that the average has not yet absorbed counts as misses.
 

@@ -86,6 +86,6 @@ All runs had TLS, on a host of 32 cores that other work saturated.
 | Measurement | Result |
 |---|---|
 | `abandoned_sessions.json` | Passes: 149 viewers, no stall |
-| `proxy_faults.json` with a quarter of the viewers, titles, links and cache, on four cores, after the change of the CPU limit | Passes: 296 viewers, no stall, start p99 0.91 s, seek p99 0.51 s. Neither failed scenario has run at full size since |
+| `proxy_faults.json` with a quarter of the viewers, titles, links and cache, on four cores, after the change of the CPU limit | Passes: 296 viewers, no stall, start p99 0.91 s, seek p99 0.51 s. [gateway-bursts.md](gateway-bursts.md) has the runs at full size |
 | CPU time of a start with a new connection, three playlists and two init segments; 3 × 500 at a load average of 90 to 115 | Gateway 7.5 to 7.7 ms, nodes 15 to 17 ms, head-end 3.2 ms. The goal of 3 ms is missed. [start-cost.md](start-cost.md) has the profile and later figures |
 | Growth of the gateway's RSS for each of those playbacks | 8.8, 1.7 and 0.2 KiB |
