@@ -940,7 +940,7 @@ components:
         account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
         max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
-        link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. A time in another unit gets 400. Fails with 403 if its account was revoked since.}
+        link_signed_unix_ms: {type: integer, format: int64, description: "From that URL's claims. A time in another unit gets 400. Fails with 403 if the URL or its account was revoked since, and with `unavailable` if that is unknown."}
         age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start.", maximum: 3600000}
         max_link_streams: {type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
         allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}

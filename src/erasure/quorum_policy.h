@@ -36,6 +36,16 @@ class QuorumPolicy {
   // Returns the number of nodes that a read needs. A node that lost its disk does not count until it has caught up.
   [[nodiscard]] constexpr uint32_t GetReadQuorum() const { return scheme_.group_size() - GetMarkerWriteQuorum() + 1; }
 
+  // An account shard is read more often than written, so its records go to more nodes than a position. A write also
+  // reads, so any two of these quorums intersect.
+  [[nodiscard]] constexpr uint32_t GetShardWriteQuorum() const {
+    return std::max(GetReadQuorum(), GetPositionWriteQuorum());
+  }
+  // Returns the number of nodes that suffice for a read of a shard if all of them have caught up.
+  [[nodiscard]] constexpr uint32_t GetShardReadQuorum() const {
+    return scheme_.group_size() - GetShardWriteQuorum() + 1;
+  }
+
   [[nodiscard]] constexpr bool IsMarkerWriteQuorum(SlotMask slots) const {
     return CountSlots(slots) >= GetMarkerWriteQuorum();
   }

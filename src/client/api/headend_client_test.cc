@@ -61,6 +61,28 @@ TEST_F(HeadendClientTest, FailsOverFromAPausedHeadend) {
   EXPECT_EQ(WaitForResult().value(), Json({{"value", 7}}));
 }
 
+TEST_F(HeadendClientTest, AnOverloadRefusesStartsWithARetryDelayAndDelaysNoOtherCall) {
+  const auto client = HeadendClient::Create(process_.runtime(), {"first:80"}, IssueToken(keys_, Role::kIngest));
+  std::vector<ApiCall> starts;
+  first_.api.AddRoute("POST", {"/v1/start", {}, {}, RequestPriority::kStart}, Role::kIngest,
+                      [&](const ApiCall& call) { starts.push_back(call); });
+  std::vector<ApiError> errors;
+  const auto other_client = HeadendClient::Create(process_.runtime(), {"first:80"}, IssueToken(keys_, Role::kAdmin));
+  for (int index = 0; index < 900; ++index) {
+    (index % 2 == 0 ? client : other_client)->Call({"POST", "/v1/start"}, [&](const ApiResult& result) {
+      errors.push_back(result.error());
+    });
+  }
+  client->Call({"POST", "/v1/test"}, [](const ApiResult&) {});
+  world_.RunFor(500ms);
+  EXPECT_EQ(starts.size(), LoadShedder::kMaxActiveCount);
+  EXPECT_EQ(first_.calls.size(), 1U);
+  world_.RunFor(2s);
+  ASSERT_EQ(errors.size(), 900 - starts.size());
+  EXPECT_EQ(errors.at(0).code, ErrorCode::kResourceExhausted);
+  EXPECT_EQ(errors.at(0).retry_after, 1s);
+}
+
 TEST_F(HeadendClientTest, SpreadsABurstButAvoidsASilentHeadend) {
   for (int i = 0; i < 90; ++i) StartCall();
   world_.RunFor(100ms);

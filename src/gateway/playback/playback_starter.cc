@@ -46,9 +46,18 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
     SetTitle(*start, location ? location->title() : proto::TitleInfo());
     FinishLookup(start, {});
   };
+  // An admission checks the URL itself, but a resume first looks its stream up, and a reused playback has no admission.
+  start->is_url_checked = start->claims.stream_id() != 0 || FindReusablePlayback(*start) != nullptr;
+  start->pending_lookup_count = start->is_url_checked ? 2 : 1;
   CatalogApi(table_.headend()).LookUpCachedTitle(start->claims.link().title(), handle_title);
+  if (!start->is_url_checked) return;
   StreamApi(table_.headend())
       .CheckLink(start->claims.link(), std::bind_front(&PlaybackStarter::FinishLookup, this, start));
+}
+
+Playback* PlaybackStarter::FindReusablePlayback(const Start& start) {
+  const bool may_reuse = start.options.is_for_manifest && start.claims.link().max_streams() != 0;
+  return may_reuse ? table_.FindUnusedPlayback(start.claims.link()) : nullptr;
 }
 
 void PlaybackStarter::SetTitle(Start& start, const proto::TitleInfo& title) const {
@@ -65,8 +74,7 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
   if (!start->lookup_result) return start->done(MakeRetryable(ForwardError(start->lookup_result)));
   if (*start->options.is_aborted) return start->done(MakeRetryable(MakeAbortError()));
   if (start->claims.stream_id() != 0) return LookUpStream(start);
-  const bool may_reuse = start->options.is_for_manifest && start->claims.link().max_streams() != 0;
-  Playback* unused = may_reuse ? table_.FindUnusedPlayback(start->claims.link()) : nullptr;
+  Playback* unused = start->is_url_checked ? FindReusablePlayback(*start) : nullptr;
   if (unused != nullptr && unused->claims().title_version() == start->title.version()) {
     return unused->OpenMedia(start->options.is_aborted, [start, unused](const Result<PlaybackMedia*>& media) {
       media ? start->done(StartedPlayback{unused->claims(), (*media)->files})

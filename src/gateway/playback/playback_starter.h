@@ -54,7 +54,8 @@ class PlaybackStarter {
     uint64_t viewer_epoch = 0;  // Of a resumed stream.
     Duration start_time{};      // Of a new stream.
     StartCallback done;
-    int pending_lookup_count = 2;  // The title and the revocation of the link, which are looked up concurrently.
+    bool is_url_checked = false;  // Its revocation is looked up together with the title.
+    int pending_lookup_count = 0;
     Result<> lookup_result;
   };
   // Rendition indexes by their mean bitrate, from the highest down.
@@ -64,6 +65,7 @@ class PlaybackStarter {
   Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, proto::Ticket::Delivery delivery,
                                           Claimant claimant);
   void SetTitle(Start& start, const proto::TitleInfo& title) const;
+  Playback* FindReusablePlayback(const Start& start);
   void FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result);
   void LookUpStream(const std::shared_ptr<Start>& start);
   void RequestAdmission(const std::shared_ptr<Start>& start, Claimant claimant);

@@ -31,10 +31,10 @@ void PlaybackTable::UpdateKeys(const KeyRing& keys) {
 }
 
 Playback& PlaybackTable::GetPlayback(const proto::PlaybackClaims& claims) {
-  return playbacks_
-      .try_emplace({StreamId{claims.stream_id()}, claims.resume_epoch()}, context_, claims, url_quota_,
-                   max_playbacks_per_url_)
-      .first->second;
+  const PlaybackKey key{StreamId{claims.stream_id()}, claims.resume_epoch()};
+  const auto [entry, is_new] = playbacks_.try_emplace(key, context_, claims, url_quota_, max_playbacks_per_url_);
+  if (is_new) keys_by_link_id_.emplace(claims.link().link_id(), key);
+  return entry->second;
 }
 
 Result<GatewayReservation> PlaybackTable::ReserveGateway(uint64_t link_id, double bits_per_second,
@@ -49,9 +49,10 @@ Result<GatewayReservation> PlaybackTable::ReserveGateway(uint64_t link_id, doubl
 }
 
 Playback* PlaybackTable::FindUnusedPlayback(const proto::LinkClaims& link) {
-  for (auto& [key, playback] : playbacks_) {
-    const bool is_of_link = playback.claims().link().link_id() == link.link_id();
-    if (is_of_link && playback.is_unused() && playback.has_reservation()) return &playback;
+  for (auto next = keys_by_link_id_.lower_bound({link.link_id(), {}});
+       next != keys_by_link_id_.end() && next->first == link.link_id(); ++next) {
+    Playback& playback = playbacks_.at(next->second);
+    if (playback.is_unused() && playback.has_reservation()) return &playback;
   }
   return nullptr;
 }
@@ -66,6 +67,7 @@ void PlaybackTable::UpdatePlaybacks() {
   for (auto entry = playbacks_.begin(); entry != playbacks_.end();) {
     const bool is_kept = entry->second.Update();
     if (entry->second.has_reservation()) ++open_count;
+    if (!is_kept) keys_by_link_id_.erase({entry->second.claims().link().link_id(), entry->first});
     entry = is_kept ? std::next(entry) : playbacks_.erase(entry);
   }
   media_.RemoveIdleMedia();

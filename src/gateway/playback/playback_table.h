@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "auth/key_ring.h"
 #include "gateway/gateway_options.h"
 #include "gateway/playback/playback.h"
@@ -30,6 +32,8 @@ class PlaybackTable {
   [[nodiscard]] Duration GetRetryDelay() const { return context_.capacity.GetRetryDelay(); }
 
  private:
+  using PlaybackKey = std::pair<StreamId, uint64_t>;  // The stream and PlaybackClaims.resume_epoch.
+
   // This table's share of a gauge.
   struct GaugeShare {
     void SetValue(size_t value) {
@@ -50,7 +54,8 @@ class PlaybackTable {
   MediaCache media_;
   std::unique_ptr<HeadendClient> headend_;  // Its pending completions hold reservations.
   PlaybackContext context_;
-  std::map<std::pair<StreamId, uint64_t>, Playback> playbacks_;  // By stream and PlaybackClaims.resume_epoch.
+  std::map<PlaybackKey, Playback> playbacks_;
+  std::set<std::pair<uint64_t, PlaybackKey>> keys_by_link_id_;  // One for each of `playbacks_`.
   std::unique_ptr<Timer> update_timer_;
 };
 

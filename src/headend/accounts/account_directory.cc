@@ -33,6 +33,12 @@ StreamRecordMap SelectCoveredStreams(const proto::StreamRecord& revocation, cons
   return records;
 }
 
+void ApplyRevocations(const ShardRead& read, RecordList& records) {
+  RevocationSet revocations;
+  revocations.AddRecords(read.records);
+  for (proto::StreamRecord& record : records) revocations.ApplyToRecord(record);
+}
+
 void MarkStale(proto::StreamRecord& record) {
   record.set_may_be_stale(true);
   // Its viewer may have connected since the copy, so it must not rank below an earlier stream of its title.
@@ -85,38 +91,54 @@ Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
   co_return streams;
 }
 
-Task<RecordList> AccountDirectory::ListStreams(std::string account, bool includes_archive) {
+Task<AccountDirectory::StreamList> AccountDirectory::ListStreams(std::string account, bool includes_archive) {
+  const ShardIndex shard = GetAccountShard(account);
   proto::AccessShards request;
   *request.mutable_query() = MakeAccountQuery(account);
   request.mutable_query()->set_includes_archive(includes_archive);
-  const auto read = co_await shards_.AccessShard(GetAccountShard(account), std::move(request), kCurrent);
+  request.add_resident_ids(std::to_underlying(GetRevocationId(/*link_id=*/0, account)));
+  request.set_includes_url_revocations(true);
+  const auto read = co_await shards_.AccessShard(shard, std::move(request), kCurrent);
   if (const Result<> checked = read->CheckConsistency(kCurrent); !checked) co_return ForwardError(checked);
-  auto streams = co_await CompleteCopies(RestoreStreamRecords(read->records));
-  RemoveDuplicateAdmissions(*streams);
+  StreamList streams{.checked_link_ids = {0}};
+  for (const auto& [key, copy] : read->records) {
+    for (const uint64_t link_id : {copy.ticket().link_id(), copy.ticket().first_link_id()}) {
+      if (GetLinkShard(link_id) == shard) streams.checked_link_ids.insert(link_id);
+    }
+  }
+  auto records = co_await CompleteCopies(RestoreStreamRecords(read->records));
+  streams.records = std::move(*records);
+  RemoveDuplicateAdmissions(streams.records);
+  ApplyRevocations(*read, streams.records);
   co_return streams;
 }
 
-Task<RecordList> AccountDirectory::ListAllStreams(std::string account) {
+Task<AccountDirectory::StreamList> AccountDirectory::ListAllStreams(std::string account) {
   return ListStreams(std::move(account), /*includes_archive=*/true);
 }
 
 Task<RecordList> AccountDirectory::ListActiveStreams(std::string account) {
   auto streams = co_await ListStreams(std::move(account), /*includes_archive=*/false);
-  if (streams) std::erase_if(*streams, std::not_fn(IsStreamActive));
-  if (streams) streams = co_await ApplyRevocations(std::move(*streams));
-  if (streams) std::erase_if(*streams, std::not_fn(IsStreamActive));
-  co_return streams;
+  if (!streams) co_return ForwardError(streams);
+  std::erase_if(streams->records, std::not_fn(IsStreamActive));
+  auto records = co_await ApplyRemainingRevocations(std::move(*streams));
+  if (records) std::erase_if(*records, std::not_fn(IsStreamActive));
+  co_return records;
 }
 
-Task<RecordList> AccountDirectory::ApplyRevocations(RecordList records) {
+Task<RecordList> AccountDirectory::ApplyRemainingRevocations(StreamList streams) {
   std::vector<proto::Ticket> tickets;
-  for (const proto::StreamRecord& record : records) tickets.push_back(record.ticket());
+  for (const proto::StreamRecord& record : streams.records) {
+    const proto::Ticket& ticket = record.ticket();
+    if (!streams.checked_link_ids.contains(ticket.link_id()) ||
+        !streams.checked_link_ids.contains(ticket.first_link_id())) {
+      tickets.push_back(ticket);
+    }
+  }
   const auto read = co_await registry_.ReadRevocations(tickets);
   if (const Result<> checked = read->CheckConsistency(kRevocations); !checked) co_return ForwardError(checked);
-  RevocationSet revocations;
-  revocations.AddRecords(read->records);
-  for (proto::StreamRecord& record : records) revocations.ApplyToRecord(record);
-  co_return records;
+  ApplyRevocations(*read, streams.records);
+  co_return std::move(streams.records);
 }
 
 Task<int64_t> AccountDirectory::ChooseRevocationTime(std::string account) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "auth/url_claims.pb.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/accounts/stream_registry.h"
@@ -15,12 +17,17 @@ class AccountDirectory {
   AccountDirectory(StreamContext context, ShardClient& shards, StreamRegistry& registry)
       : context_(context), shards_(shards), registry_(registry) {}
 
-  // Both return the account's streams from the latest start to the earliest. One whose group is unavailable or lost has
-  // may_be_stale. The second does not apply revocations, since its caller needs only a few of the streams.
+  struct StreamList {
+    RecordList records;  // From the latest start to the earliest. One whose group is unavailable has may_be_stale.
+    // The revocations of the account and of these signed URLs have been applied to `records`.
+    std::set<uint64_t> checked_link_ids;
+  };
+
   Task<RecordList> ListActiveStreams(std::string account);
-  Task<RecordList> ListAllStreams(std::string account);
-  // Sets is_revoked in each of `records` that a revocation covers.
-  Task<RecordList> ApplyRevocations(RecordList records);
+  // The caller needs only a few of the streams, and passes those to ApplyRemainingRevocations.
+  Task<StreamList> ListAllStreams(std::string account);
+  // Sets is_revoked in each record of `streams` that a revocation covers.
+  Task<RecordList> ApplyRemainingRevocations(StreamList streams);
 
   // Returns the time for a revocation of `account` that covers everything issued so far, and nothing issued after it.
   Task<int64_t> ChooseRevocationTime(std::string account);
@@ -37,7 +44,7 @@ class AccountDirectory {
                         std::optional<StreamRecordMap> copies = {});
 
  private:
-  Task<RecordList> ListStreams(std::string account, bool includes_archive);
+  Task<StreamList> ListStreams(std::string account, bool includes_archive);
   // Merges the records of their groups into those of `records` that are not final, or else sets may_be_stale.
   Task<RecordList> CompleteCopies(StreamRecordMap records);
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);

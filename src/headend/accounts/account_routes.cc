@@ -39,17 +39,18 @@ Task<> AnswerCall(ApiCall call, Task<Json> task) {
 AccountRoutes::AccountRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
                              AccountDirectory& directory)
     : context_(context), keys_(headend.keys), router_(router), directory_(directory) {
+  using enum RequestPriority;
   const auto add_route = [&](const char* method, const ApiEndpoint& endpoint, auto handler) {
     headend.api.AddRoute(method, endpoint, Role::kBackend, [handler, this](const ApiCall& call) {
       calls_.AddTask(AnswerCall(call, std::invoke(handler, this, call)));
     });
   };
-  add_route("GET", "/v1/accounts/{account}/streams", &AccountRoutes::ListStreams);
-  add_route("GET", "/v1/accounts/{account}/positions", &AccountRoutes::ListPositions);
+  add_route("GET", {"/v1/accounts/{account}/streams", {}, {}, kBeforeStart}, &AccountRoutes::ListStreams);
+  add_route("GET", {"/v1/accounts/{account}/positions", {}, {}, kBeforeStart}, &AccountRoutes::ListPositions);
   add_route("GET", "/v1/accounts/{account}/revocation-time", &AccountRoutes::GetRevocationTime);
   add_route("DELETE", {"/v1/accounts/{account}/streams", {}, {"revocation_unix_ms"}}, &AccountRoutes::RevokeAccount);
   add_route("DELETE", "/v1/urls/{link_id}", &AccountRoutes::RevokeLink);
-  add_route("POST", {"/v1/urls", {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn"}},
+  add_route("POST", {"/v1/urls", {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn"}, {}, kBeforeStart},
             &AccountRoutes::SignLink);
   add_route("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, &AccountRoutes::CheckLink);
 }
@@ -81,8 +82,8 @@ Task<Json> AccountRoutes::ListStreams(ApiCall call) {
 Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   const auto account = ParseAccount(call);
   if (!account) co_return ForwardError(account);
-  auto records = co_await directory_.ListAllStreams(*account);
-  if (!records) co_return ForwardError(records);
+  auto streams = co_await directory_.ListAllStreams(*account);
+  if (!streams) co_return ForwardError(streams);
   const auto find_title = [this](const auto& record) {
     return context_.catalog.FindById(TitleId{record.ticket().title_id()});
   };
@@ -92,22 +93,21 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     return title == nullptr || record.ticket().title_version() > title->last_version() ||
            !context_.catalog.CheckComplete();
   };
-  if (std::ranges::any_of(*records, may_be_missing_from_catalog)) {
+  if (std::ranges::any_of(streams->records, may_be_missing_from_catalog)) {
     const Result<> confirmed = co_await router_.ConfirmCatalog();
     if (!confirmed) co_return ForwardError(confirmed);
   }
-  SortByLatestUse(*records);
-  RecordList latest_records;
+  SortByLatestUse(streams->records);
   std::set<uint64_t> title_ids;
-  for (proto::StreamRecord& record : *records) {
+  for (proto::StreamRecord& record : std::exchange(streams->records, {})) {
     const proto::TitleRecord* title = find_title(record);
     if (!HasCurrentVersion(title) || IsOfDeletedFilm(*title, record.ticket()) ||
         !title_ids.insert(record.ticket().title_id()).second)
       continue;
     record.set_position_us(LimitToCurrentVersion(*title, record).count());
-    latest_records.push_back(std::move(record));
+    streams->records.push_back(std::move(record));
   }
-  records = co_await directory_.ApplyRevocations(std::move(latest_records));
+  const auto records = co_await directory_.ApplyRemainingRevocations(std::move(*streams));
   co_return DescribeList(records);
 }
 

@@ -1,7 +1,5 @@
 #include "headend/accounts/revocation_set.h"
 
-#include "headend/streams/stream_id.h"
-
 namespace stripecast {
 namespace {
 
@@ -11,12 +9,6 @@ constexpr Duration kMaxClockSkew = 2h;
 int64_t GetUnixMilliseconds(WallTime time) { return time.time_since_epoch() / 1ms; }
 
 }  // namespace
-
-StreamId GetRevocationId(uint64_t link_id, std::string_view account) {
-  return DeriveRecordId(fmt::format("revocation {} {}", link_id, account));
-}
-
-StreamId GetAllLinksRevocationId() { return DeriveRecordId("revocation of all links"); }
 
 bool RevokesUrls(const proto::StreamRecord& revocation) {
   return revocation.is_revoked() || GetStreamId(revocation) == GetAllLinksRevocationId();

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/record_id.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
@@ -11,12 +12,6 @@ namespace stripecast {
 // A revocation whose time is further ahead is from no head-end whose clock the others tolerate. It would revoke the
 // URLs that are signed until then, and outlast its record.
 constexpr Duration kMaxRevocationLead = 24h;
-
-// Returns the id of the record that revokes `link_id`, or else `account`. Exactly one of them is set.
-StreamId GetRevocationId(uint64_t link_id, std::string_view account);
-
-// Returns the id of the record that revokes every link up to its time, because the earlier revocations are lost.
-StreamId GetAllLinksRevocationId();
 
 // Returns false for the mark of an import or a removal, which has the form of a revocation.
 bool RevokesUrls(const proto::StreamRecord& revocation);

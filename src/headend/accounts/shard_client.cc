@@ -11,8 +11,14 @@ namespace {
 
 using enum ShardConsistency;
 
-// A request asks the remaining holder after this time, and no longer waits for answers that it does not need.
-constexpr Duration kHedgeDelay = 100ms;
+// A request asks further nodes of a group after this multiple of the mean latency, so that hedges add little load when
+// all nodes are slow.
+constexpr int kHedgeLatencyRatio = 4;
+constexpr Duration kMinNodeHedgeDelay = 30ms;
+constexpr Duration kMaxNodeHedgeDelay = 500ms;
+// After this much more time it asks the remaining holder, and no longer waits for answers that it does not need.
+constexpr Duration kHolderHedgeMargin = 70ms;
+constexpr int kLatencySampleCount = 64;
 // A new cluster has its first map sooner.
 constexpr Duration kMapTimeout = 2s;
 constexpr Duration kMapCheckInterval = 20ms;
@@ -89,17 +95,24 @@ Task<> ShardClient::WaitForMap(ShardConsistency consistency) {
   co_return {};
 }
 
+Duration ShardClient::GetNodeHedgeDelay() const {
+  return std::clamp(kHedgeLatencyRatio * mean_latency_, kMinNodeHedgeDelay, kMaxNodeHedgeDelay);
+}
+
 void ShardClient::CallGroup(GroupIndex group, proto::AccessShards request, Completion<QuorumRead> done) {
   const GroupView* view = context_.cluster.FindGroup(group);
   if (view == nullptr) return done(MakeError(ErrorCode::kUnavailable, "this head-end does not know group {}", group));
   request.set_map_version(table_ == nullptr ? 0 : table_->map().version());
-  AccessGroupShards(context_, view->config, std::move(request),
-                    lifetime_.Bind([this, done = std::move(done)](Result<QuorumRead> read) mutable {
-                      if (read) {
-                        if (auto map = read->records.extract(kShardMapId)) AdoptMap(map.mapped().shard_map());
-                      }
-                      done(std::move(read));
-                    }));
+  AccessGroupShards(
+      context_, *view, std::move(request), GetNodeHedgeDelay(),
+      lifetime_.Bind([this, start_time = context_.loop.Now(), done = std::move(done)](Result<QuorumRead> read) mutable {
+        if (read) {
+          const Duration latency = std::min(context_.loop.Now() - start_time, kMaxNodeHedgeDelay);
+          mean_latency_ += (latency - mean_latency_) / kLatencySampleCount;
+          if (auto map = read->records.extract(kShardMapId)) AdoptMap(map.mapped().shard_map());
+        }
+        done(std::move(read));
+      }));
 }
 
 Task<QuorumRead> ShardClient::AccessGroup(GroupIndex group, proto::AccessShards request) {
@@ -163,7 +176,7 @@ Task<ShardRead> ShardClient::AccessHolders(const ShardTable& table, ShardIndex s
     is_late = true;
     signal_event();
   });
-  timer->StartAfter(kHedgeDelay);
+  timer->StartAfter(GetNodeHedgeDelay() + kHolderHedgeMargin);
 
   // A revocation goes to every holder, so that it outlasts a restore of one from snapshots.
   const bool is_revocation = std::ranges::any_of(request.records(), &proto::StreamRecord::is_revoked);

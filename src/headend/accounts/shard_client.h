@@ -58,6 +58,7 @@ class ShardClient {
  private:
   Task<ShardRead> AccessHolders(const ShardTable& table, ShardIndex shard, const proto::AccessShards& request,
                                 ShardConsistency consistency);
+  [[nodiscard]] Duration GetNodeHedgeDelay() const;
   void CallGroup(GroupIndex group, proto::AccessShards request, Completion<QuorumRead> done);
   Task<BatchRead> CollectAnswers(std::map<GroupIndex, Task<QuorumRead>> calls);
   // Merges `read` into `records`. Sets `cause` unless the result is kCurrent.
@@ -67,6 +68,7 @@ class ShardClient {
 
   StreamContext context_;
   std::shared_ptr<const ShardTable> table_;
+  Duration mean_latency_{};  // Of the recent successful requests to a group.
   Lifetime lifetime_;
   Task<> poll_ = PollMap();
 };

@@ -175,9 +175,10 @@ Task<> ShardMover::SendRecords(const ShardTable& table, RecordsByGroup batches) 
         *request.add_records() = next->second;
       }
       // Imported records get no hints, so every node of a group that uses hints must take them.
+      const QuorumPolicy quorums = GetQuorumPolicy(view->config);
+      const uint32_t quorum = quorums.UsesPositionHints() ? view->config.slots_size() : quorums.GetShardWriteQuorum();
       const auto import = CallAsync([&](Completion<> done) {
-        CallWriteQuorum(context_.rpc_client, view->config, request, kPageTimeout, std::move(done),
-                        GetQuorumPolicy(view->config).UsesPositionHints());
+        CallWriteQuorum(context_.rpc_client, view->config, request, kPageTimeout, std::move(done), quorum);
       });
       const Result<> imported = co_await import;
       if (!imported) co_return imported;

@@ -94,6 +94,44 @@ TEST_F(ShardTest, TheLossOfAnyGroupFailsNoStartListingOrRevocationElsewhere) {
   }
 }
 
+TEST_F(ShardTest, EveryReadFindsARevocationThatTwoNodesOfEachGroupHaveMissed) {
+  const proto::LinkClaims link = SignLink();
+  ReportPosition(AdmitWithLink(link).value(), {.is_closed = true});
+  world.RunFor(3min);  // Only the revocation of the URL covers the archived copy.
+  const auto block_nodes = [this](const std::multiset<std::string>& names) {
+    for (auto& headend : headends) headend->process.host().blocked_destinations = names;
+  };
+  block_nodes({"node-0-0", "node-0-1", "node-1-0", "node-1-1", "node-2-0", "node-2-1"});
+  world.RunFor(10s);  // The connections have ended, so no request arrives late.
+  ASSERT_TRUE(RevokeLink(link));
+  world.RunFor(10s);
+  block_nodes({});
+  world.RunFor(10s);
+  for (int attempt = 0; attempt < 200; ++attempt) {
+    ASSERT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+    ASSERT_EQ(AdmitWithLink(link).error().code, ErrorCode::kPermissionDenied);
+    ASSERT_EQ(ListPositions().at(0).at("state"), "revoked");
+  }
+}
+
+TEST_F(ShardTest, APausedNodeInEachGroupDelaysAReadOnlyBriefly) {
+  const proto::LinkClaims link = SignLink();
+  for (const GroupIndex group : {0, 1, 2}) nodes[group][3]->process.SetPaused(true);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const TimePoint start_time = client_process.loop().Now();
+    ASSERT_EQ(CheckLink(link), ErrorCode{});
+    EXPECT_LT(client_process.loop().Now() - start_time, 100ms);
+  }
+}
+
+TEST_F(ShardTest, AnAdmissionThroughAUrlFailsWhileItsRevocationIsUnknown) {
+  const proto::LinkClaims link = SignLink();
+  SetGroupDown(1, true);
+  SetGroupDown(2, true);
+  EXPECT_EQ(AdmitWithLink(link).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
 TEST_F(ShardTest, AKeyKeepsItsStreamWhicheverGroupCoordinatesIt) {
   FormGroup(3);
   SetServingGroup(3);

@@ -1,1 +1,1 @@
-stripecast_add_library(headend_api DEPENDS stripecast_protocol)
+stripecast_add_library(headend_api DEPENDS stripecast_protocol TEST_DEPENDS stripecast_simulation)

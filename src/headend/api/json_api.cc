@@ -8,6 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr const char* kForwardedHeader = "x-stripecast-forwarded";
+constexpr Duration kOverloadRetryDelay = 1s;
 
 Result<> AuthorizeRequest(const KeyRing& keys, const HttpRequest& request, Role required_role) {
   const std::string scheme = "Bearer ";
@@ -66,7 +67,12 @@ void ApiCall::SendResponse(HttpResponse response) const {
 }
 
 JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
-    : server_(server), keys_(keys), client_(HttpClient::Create(runtime)) {
+    : server_(server),
+      keys_(keys),
+      client_(HttpClient::Create(runtime)),
+      shed_count_(
+          GetCounter(runtime.metrics, "shed_requests_total", "Requests of new viewers refused during an overload.")),
+      shedder_(runtime.loop) {
   server.SetAuthenticator([&keys](const HttpRequest& request) -> std::optional<ClientKey> {
     if (!AuthorizeRequest(keys, request, Role::kAny)) return std::nullopt;
     const auto header = request.headers.find("authorization");
@@ -76,15 +82,30 @@ JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
 
 void JsonApi::AddRoute(const std::string& method, const ApiEndpoint& endpoint, Role required_role,
                        std::function<void(const ApiCall&)> handler) {
-  server_.AddRoute(
-      method, endpoint.pattern,
-      [this, endpoint, required_role, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
-        if (!availability_) return responder(EncodeFailure(availability_.error()));
-        const auto allowed = AuthorizeRequest(keys_, request, required_role);
-        if (!allowed) return responder(EncodeFailure(allowed.error()));
+  const auto run_handler = std::make_shared<const HttpHandler>(
+      [endpoint, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
         auto body = ParseInputs(request, endpoint);
         if (!body) return responder(EncodeFailure(body.error()));
         handler(ApiCall(std::move(request), std::move(*body), std::move(responder)));
+      });
+  server_.AddRoute(
+      method, endpoint.pattern,
+      [this, required_role, priority = endpoint.priority, run_handler](HttpRequest request, HttpResponder responder) {
+        if (!availability_) return responder(EncodeFailure(availability_.error()));
+        const auto allowed = AuthorizeRequest(keys_, request, required_role);
+        if (!allowed) return responder(EncodeFailure(allowed.error()));
+        if (priority == RequestPriority::kAdmitted) return (*run_handler)(std::move(request), std::move(responder));
+        shedder_.RequestPermit(priority, [this, run_handler, request = std::move(request),
+                                          responder = std::move(responder)](LoadShedder::Permit permit) mutable {
+          if (permit == nullptr) {
+            shed_count_.Increment();
+            return responder(EncodeFailure({ErrorCode::kResourceExhausted,
+                                            "the cluster's control plane is overloaded; retry later, or add head-ends"},
+                                           kOverloadRetryDelay));
+          }
+          (*run_handler)(std::move(request), [permit = std::move(permit), responder = std::move(responder)](
+                                                 HttpResponse response) mutable { responder(std::move(response)); });
+        });
       });
 }
 

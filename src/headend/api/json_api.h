@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "auth/credentials.h"
+#include "base/metrics.h"
+#include "headend/api/load_shedder.h"
 #include "io/http/http.h"
 #include "protocol/json_fields.h"
 
@@ -16,12 +18,17 @@ namespace stripecast {
 // ignoring a misspelled restriction would grant more than the caller asked for.
 struct ApiEndpoint {
   // NOLINTNEXTLINE(*-explicit-*): most routes have only a path.
-  ApiEndpoint(const char* path, std::vector<std::string> fields = {}, std::vector<std::string> parameters = {})
-      : pattern(path), body_fields(std::move(fields)), query_parameters(std::move(parameters)) {}
+  ApiEndpoint(const char* path, std::vector<std::string> fields = {}, std::vector<std::string> parameters = {},
+              RequestPriority request_priority = RequestPriority::kAdmitted)
+      : pattern(path),
+        body_fields(std::move(fields)),
+        query_parameters(std::move(parameters)),
+        priority(request_priority) {}
 
   std::string pattern;
   std::vector<std::string> body_fields;
   std::vector<std::string> query_parameters;
+  RequestPriority priority;
 };
 
 // One authorized request. Copies share it; the first answer counts, and may be given at once or later.
@@ -74,6 +81,8 @@ class JsonApi {
   const KeyRing& keys_;
   std::unique_ptr<HttpClient> client_;
   Result<> availability_;
+  prometheus::Counter& shed_count_;
+  LoadShedder shedder_;
 };
 
 }  // namespace stripecast

@@ -103,13 +103,14 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
   proto::ImportStreams request;
   *request.mutable_source() = context_.cluster.FindGroup(group_)->config;
   request.set_max_age_ms(max_age / 1ms);
+  const QuorumPolicy quorums = GetQuorumPolicy(successor);
   CallWriteQuorum(context_.rpc_client, successor, request, kPassTimeout,
                   pass_lifetime_.Bind([this, on_copied = std::move(on_copied)](const Result<>& copied) mutable {
                     is_copying_ = false;
                     if (!copied) last_failure_.emplace(context_.loop.Now(), copied.error());
                     if (copied) on_copied();
                   }),
-                  GetQuorumPolicy(successor).UsesPositionHints());
+                  quorums.UsesPositionHints() ? successor.slots_size() : quorums.GetPositionWriteQuorum());
 }
 
 // It has the form of a revocation, which stays in the nodes' memory and which no list shows.

@@ -68,11 +68,11 @@ uint32_t CountRequiredAnswers(const proto::GroupConfig& config, const google::pr
 
 uint32_t CountRequiredAnswers(const proto::GroupConfig& config, const proto::AccessShards& request) {
   const QuorumPolicy quorums = GetQuorumPolicy(config);
-  return std::max(quorums.GetReadQuorum(), request.records().empty() ? 0 : quorums.GetPositionWriteQuorum());
+  return request.records().empty() ? quorums.GetReadQuorum() : quorums.GetShardWriteQuorum();
 }
 
-// Sends a ReadStreams, FindStreams or AccessShards to every node of a group, and merges the answers. Its calls in
-// flight own it.
+// Sends a ReadStreams, FindStreams or AccessShards to the nodes of a group, and merges the answers. Its calls in flight
+// own it.
 template <typename Request>
 class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> {
  public:
@@ -84,17 +84,46 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
                  [this, done = std::move(done)](const Result<>& result) mutable {
                    done(result ? Result<QuorumRead>(TakeResult()) : ForwardError(result));
                  }),
-        straggler_timer_(context.loop.CreateTimer([this] { this->shared_from_this()->counter_.Complete({}); })) {
+        timer_(context.loop.CreateTimer([this] {
+          const auto self = this->shared_from_this();
+          deferred_slots_ != 0 ? CallDeferredSlots() : counter_.Complete({});
+        })) {
+    addresses_.reserve(config.slots_size());
     for (const proto::SlotAssignment& slot : config.slots()) addresses_.push_back(slot.internal_address());
   }
 
-  void Start() {
-    for (SlotIndex slot = 0; slot < addresses_.size(); ++slot) RequestPage(slot, /*cursor=*/0);
+  // If `deferred_slots` is not 0, the other slots must be a quorum once they have caught up. Those are then called
+  // alone for `hedge_delay`.
+  void Start(SlotMask deferred_slots = 0, Duration hedge_delay = {}) {
+    deferred_slots_ = deferred_slots;
+    if (deferred_slots != 0) {
+      current_quorum_ = addresses_.size() - std::popcount(deferred_slots);
+      timer_->StartAfter(hedge_delay);
+    }
+    CallSlots(~deferred_slots);
   }
 
  private:
   static constexpr bool kIsSearch = !std::is_same_v<Request, proto::ReadStreams>;
   static constexpr bool kIsShardAccess = std::is_same_v<Request, proto::AccessShards>;
+
+  void CallSlots(SlotMask slots) {
+    for (SlotIndex slot = 0; slot < addresses_.size(); ++slot) {
+      if (HasSlot(slots, slot)) RequestPage(slot, /*cursor=*/0);
+    }
+  }
+
+  void CallDeferredSlots() {
+    timer_->Cancel();
+    if (!counter_.IsComplete()) CallSlots(std::exchange(deferred_slots_, 0));
+  }
+
+  // A hidden record needs a whole read quorum; see AddHiddenRecords.
+  [[nodiscard]] bool HasCurrentQuorum() const {
+    const SlotMask current_slots = answered_slots_ & ~catching_up_slots_ & ~restored_slots_;
+    return current_quorum_ && stale_slots_.empty() &&
+           std::cmp_greater_equal(std::popcount(current_slots), *current_quorum_);
+  }
 
   void RequestPage(SlotIndex slot, [[maybe_unused]] uint32_t cursor) {
     if constexpr (kIsSearch) request_.set_cursor(cursor);
@@ -110,7 +139,10 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     if (page) AddPage(slot, *page);
     if (page && page->next_cursor() != 0) return RequestPage(slot, page->next_cursor());
     if (page) answered_slots_ |= GetSlotBit(slot);
+    if (HasCurrentQuorum()) return counter_.Complete({});
     counter_.RecordAnswer(page);
+    if (deferred_slots_ != 0 && (!page || (catching_up_slots_ | restored_slots_) != 0 || !stale_slots_.empty()))
+      CallDeferredSlots();
     if (!counter_.HasQuorum()) return;
     if (counter_.HasAllAnswers()) return counter_.Complete({});
     if constexpr (kIsSearch) {
@@ -119,7 +151,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
       if (is_current && !ReadsPositions() && stale_slots_.empty()) return counter_.Complete({});
       if (!is_current && (ReadsPositions() || ReadsArchivedCopies())) return;
     }
-    if (!straggler_timer_->IsRunning()) straggler_timer_->StartAfter(kStragglerTimeout);
+    if (!timer_->IsRunning()) timer_->StartAfter(kStragglerTimeout);
   }
 
   [[nodiscard]] bool ReadsPositions() const {
@@ -168,8 +200,8 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     } else {
       for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
     }
-    result_.is_current = HasQuorumWithout(catching_up_slots_);
-    result_.relies_on_restored_disks = !HasQuorumWithout(restored_slots_);
+    result_.is_current = HasCurrentQuorum() || HasQuorumWithout(catching_up_slots_);
+    result_.relies_on_restored_disks = !HasCurrentQuorum() && !HasQuorumWithout(restored_slots_);
     return std::move(result_);
   }
 
@@ -178,7 +210,9 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   std::vector<std::string> addresses_;
   uint32_t quorum_;
   QuorumCounter counter_;
-  std::unique_ptr<Timer> straggler_timer_;
+  std::optional<uint32_t> current_quorum_;  // A smaller quorum, in which only nodes that have caught up count.
+  SlotMask deferred_slots_ = 0;
+  std::unique_ptr<Timer> timer_;  // Of the hedge while there are deferred slots, and then of the stragglers.
   QuorumRead result_;
   SlotMask answered_slots_ = 0;
   SlotMask catching_up_slots_ = 0;
@@ -191,6 +225,20 @@ template <typename Request>
 void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config, Request request,
                     Completion<QuorumRead> done) {
   std::make_shared<QuorumReader<Request>>(context, config, std::move(request), std::move(done))->Start();
+}
+
+// Returns the slots that remain beside a shard read quorum of healthy ones from `first_slot` on, or 0 if there is none.
+SlotMask ChooseDeferredSlots(const GroupView& view, SlotIndex first_slot) {
+  const uint32_t group_size = view.config.slots_size();
+  SlotMask deferred_slots = GetErasureScheme(view.config).GetAllSlots();
+  uint32_t missing_count = GetQuorumPolicy(view.config).GetShardReadQuorum();
+  for (uint32_t offset = 0; offset < group_size && missing_count > 0; ++offset) {
+    const SlotIndex slot = (first_slot + offset) % group_size;
+    if (HasSlot(view.GetFaultySlots(), slot)) continue;
+    deferred_slots &= ~GetSlotBit(slot);
+    --missing_count;
+  }
+  return missing_count == 0 ? deferred_slots : 0;
 }
 
 // Returns the addresses of the healthy slots from `first_slot` on, and then those of the faulty ones.
@@ -215,9 +263,9 @@ bool FencesTickets(const proto::StreamRecord& record) {
 }  // namespace
 
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
-                     Duration timeout, Completion<> done, bool needs_every_node) {
-  const uint32_t quorum = needs_every_node ? config.slots_size() : GetQuorumPolicy(config).GetPositionWriteQuorum();
-  const auto counter = std::make_shared<QuorumCounter>(config, quorum, std::move(done));
+                     Duration timeout, Completion<> done, std::optional<uint32_t> quorum) {
+  const auto counter = std::make_shared<QuorumCounter>(
+      config, quorum.value_or(GetQuorumPolicy(config).GetPositionWriteQuorum()), std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
     client.Call<proto::Empty>(slot.internal_address(), request, timeout,
                               std::bind_front(&QuorumCounter::RecordWriteAnswer, counter));
@@ -357,10 +405,14 @@ Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& co
   return CallAsync<QuorumRead>(ReadFromQuorum<proto::FindStreams>, context, config, std::move(request));
 }
 
-void AccessGroupShards(StreamContext context, const proto::GroupConfig& config, proto::AccessShards request,
+void AccessGroupShards(StreamContext context, const GroupView& group, proto::AccessShards request, Duration hedge_delay,
                        Completion<QuorumRead> done) {
-  request.set_group_id(config.group_id());
-  ReadFromQuorum(context, config, std::move(request), std::move(done));
+  request.set_group_id(group.config.group_id());
+  const SlotMask deferred_slots =
+      request.records().empty() ? ChooseDeferredSlots(group, context.loop.GenerateRandom() % group.config.slots_size())
+                                : 0;
+  std::make_shared<QuorumReader<proto::AccessShards>>(context, group.config, std::move(request), std::move(done))
+      ->Start(deferred_slots, hedge_delay);
 }
 
 }  // namespace stripecast

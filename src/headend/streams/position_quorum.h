@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -68,13 +69,14 @@ struct QuorumRead {
 
 // Reads all pages of `request` from the nodes of `config`. It needs no owner.
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
-// The same for `request`. If that has records, the nodes that answer are also a write quorum.
-void AccessGroupShards(StreamContext context, const proto::GroupConfig& config, proto::AccessShards request,
+// The same for `request`. If that has records, the nodes that answer are a shard write quorum. Otherwise it asks a
+// shard read quorum of healthy nodes, and the others only if those do not suffice or take longer than `hedge_delay`.
+void AccessGroupShards(StreamContext context, const GroupView& group, proto::AccessShards request, Duration hedge_delay,
                        Completion<QuorumRead> done);
 
-// Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded, or
-// with `needs_every_node` when all have.
+// Sends `request`, whose response is Empty, to every node of `config`. Completes when `quorum` nodes have succeeded, by
+// default a position write quorum.
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
-                     Duration timeout, Completion<> done, bool needs_every_node = false);
+                     Duration timeout, Completion<> done, std::optional<uint32_t> quorum = {});
 
 }  // namespace stripecast

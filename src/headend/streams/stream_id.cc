@@ -1,6 +1,5 @@
 #include "headend/streams/stream_id.h"
 
-#include "base/sha256.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/stream_record.h"
 
@@ -36,10 +35,6 @@ StreamId MakeStreamId(GroupIndex home_group, ShardIndex shard, WallTime now, uin
 StreamId DeriveStreamId(std::string_view key, std::optional<ShardIndex> shard) {
   const StreamId hash = DeriveRecordId(key);
   return StreamId{std::to_underlying(hash) + kFirstShardValue + shard.value_or(GetStreamShard(hash))};
-}
-
-StreamId DeriveRecordId(std::string_view name) {
-  return StreamId{std::stoull(ComputeSha256(AsBytes(name)).substr(0, 16), nullptr, 16) << kHomeGroupBitCount};
 }
 
 const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& groups, GroupIndex group) {

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
 #include "protocol/position.pb.h"
+#include "protocol/record_id.h"
 
 namespace stripecast {
 
@@ -27,8 +28,6 @@ StreamId MakeStreamId(GroupIndex home_group, ShardIndex shard, WallTime now, uin
 // Returns the same id for the same arguments. Without `shard`, that follows from `key`. Earlier releases derived the
 // same high 50 bits from `key`.
 StreamId DeriveStreamId(std::string_view key, std::optional<ShardIndex> shard);
-// Returns the id of a record that is no stream.
-StreamId DeriveRecordId(std::string_view name);
 
 // Returns the group that takes the records of `group` when it is removed: the nearest lower one, or else the lowest.
 // New groups get higher indexes, so the result changes only when it is removed itself, and then to its own successor.

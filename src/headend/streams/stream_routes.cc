@@ -233,8 +233,8 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
       calls_.AddTask(ReplyWithGrant(call, std::invoke(handler, this, call), success_count));
     });
   };
-  add_grant_route({"/v1/streams", ListFieldNames(proto::AdmitRequest())}, &StreamRoutes::AdmitStream,
-                  GetCounter(metrics_, "admissions_total", "Admission requests granted."));
+  add_grant_route({"/v1/streams", ListFieldNames(proto::AdmitRequest()), {}, RequestPriority::kStart},
+                  &StreamRoutes::AdmitStream, GetCounter(metrics_, "admissions_total", "Admission requests granted."));
   add_grant_route({"/v1/streams/{stream_id}/resume", ListFieldNames(proto::ResumeRequest())},
                   &StreamRoutes::ResumeStream, GetCounter(metrics_, "resumes_total", "Resume requests granted."));
   add_grant_route({"/v1/streams/{stream_id}/renew", ListFieldNames(proto::RenewRequest())}, &StreamRoutes::RenewStream,
@@ -298,7 +298,10 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
                                                 : GetNextRevocationTime(revocation_unix_ms, now));
     admit.mutable_viewer()->set_issue_unix_ms(ticket.issue_unix_ms());
   }
-  if (copy->revocations.CoversTicket(ticket)) co_return MakeRevokedUrlError();
+  const bool opens_url = request.link_id() != 0 && request.link_signed_unix_ms() != 0;
+  if (opens_url ? copy->revocations.CoversLink(ticket) : copy->revocations.CoversTicket(ticket))
+    co_return MakeRevokedUrlError();
+  if (opens_url && !copy->completeness) co_return ForwardError(copy->completeness);
   const StreamId id{copy->record.has_ticket() ? copy->record.ticket().stream_id() : ticket.stream_id()};
   const Result<> limited = co_await accounts_.CheckLinkLimit(
       request.link_id(), request.account(), request.max_link_streams(), id, std::move(copy->link_streams));

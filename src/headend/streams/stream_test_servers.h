@@ -5,6 +5,7 @@
 #include "headend/streams/stream_service.h"
 #include "metadata/memory_store.h"
 #include "node/positions/position_service.h"
+#include "protocol/membership.pb.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {
@@ -42,12 +43,29 @@ struct TestNode : TestServer, Membership {
   void SetLoad(const proto::NodeLoad& /*load*/) override {}
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return {}; }
   void SetLagging(bool) override {}
+  void SetLogVersion(const proto::PeerLogVersion& version) override {
+    *heartbeat.mutable_log_version() = version;
+    if (!heartbeat_timer->IsRunning()) heartbeat_timer->StartAfter(kHeartbeatInterval);
+  }
+  void SetLogVersionHandler(Callback<const proto::PeerLogVersion&> handler) override {
+    on_log_version = std::move(handler);
+    rpc_server->AddMethod<proto::PeerHeartbeat>(
+        Role::kServer, [this](const auto& received, const RpcResponder&) { on_log_version(received.log_version()); });
+  }
+  void SendHeartbeats() {
+    for (const proto::SlotAssignment& peer : config.slots()) {
+      if (peer.node_name() != process.host().name) rpc_client->Notify(peer.internal_address(), heartbeat);
+    }
+  }
 
   const proto::GroupConfig& config;
   SlotIndex slot;
   NodeOptions options;
   proto::CatalogStamp stamp;
   std::map<StreamId, ErrorCode> evictions;
+  proto::PeerHeartbeat heartbeat;  // It is sent only after a change.
+  std::unique_ptr<Timer> heartbeat_timer = process.loop().CreateTimer([this] { SendHeartbeats(); });
+  Callback<const proto::PeerLogVersion&> on_log_version;
   std::unique_ptr<PositionService> positions;
 };
 

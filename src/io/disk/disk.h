@@ -52,6 +52,8 @@ class Disk {
   // Creates the file if it does not exist.
   virtual void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) = 0;
   virtual void SyncFile(const std::string& path, Completion<> done) = 0;
+  // Has the effect of Write and then SyncFile.
+  virtual void WriteAndSync(const std::string& path, uint64_t offset, Buffer data, Completion<> done);
   virtual void Rename(const std::string& old_path, const std::string& new_path, Completion<> done) = 0;
   // Succeeds if the file does not exist.
   virtual void Remove(const std::string& path, Completion<> done) = 0;

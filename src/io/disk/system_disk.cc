@@ -111,6 +111,16 @@ class SystemDisk final : public Disk {
     });
   }
 
+  // One job halves the thread switches of a log's commit.
+  void WriteAndSync(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
+    if (data.size() >= kMinBulkWriteLength) return Disk::WriteAndSync(path, offset, std::move(data), std::move(done));
+    Submit(workers_, std::move(done),
+           [path = directory_ / path, offset, data, retained_file = unsynced_files_.extract(path)] {
+             const auto file = WriteRange(path, offset, data.span());
+             return file ? (*file)->SyncData() : ForwardError(file);
+           });
+  }
+
   void Rename(const std::string& old_path, const std::string& new_path, Completion<> done) override {
     Submit(workers_, InvalidatePath(old_path, InvalidatePath(new_path, std::move(done))),
            [source = directory_ / old_path, target = directory_ / new_path] {

@@ -116,6 +116,10 @@ class MembershipImpl final : public Membership {
 
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
   void SetLoad(const proto::NodeLoad& load) override { load_ = load; }
+  void SetLogVersion(const proto::PeerLogVersion& version) override { log_version_ = version; }
+  void SetLogVersionHandler(Callback<const proto::PeerLogVersion&> handler) override {
+    log_version_handler_ = std::move(handler);
+  }
   [[nodiscard]] SlotMask GetConnectedSlots() const override { return detector_.GetConnectedSlots(); }
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return detector_.ListPeerLoads(); }
 
@@ -269,6 +273,7 @@ class MembershipImpl final : public Membership {
     heartbeat.set_has_failed_disk(HasFailedDisk());
     heartbeat.set_has_heard_peer(has_heard_peer_);
     *heartbeat.mutable_load() = load_;
+    if (log_version_.version() != 0) *heartbeat.mutable_log_version() = log_version_;
     heartbeat.set_instance_id(instance_id_);
     heartbeat.set_sequence(++heartbeat_sequence_);
     return heartbeat;
@@ -299,6 +304,7 @@ class MembershipImpl final : public Membership {
     }
     if (!sender_slot || !rival_address.empty() || !AdvanceSequence(*sender_slot, heartbeat)) return;
     has_heard_peer_ = true;
+    if (heartbeat.has_log_version() && log_version_handler_) log_version_handler_(heartbeat.log_version());
     // A sender that no peer has ever reached may be a copy that advertises the address of the slot's holder.
     if (heartbeat.has_heard_peer() || heartbeat.silent_slots() == 0) RecordHealth(*sender_slot, heartbeat);
     PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
@@ -396,6 +402,8 @@ class MembershipImpl final : public Membership {
   TimePoint reservation_end_time_ = TimePoint::min();
   TimePoint last_suspicion_time_ = TimePoint::min();
   proto::NodeLoad load_;
+  proto::PeerLogVersion log_version_;
+  Callback<const proto::PeerLogVersion&> log_version_handler_;
   bool is_lagging_ = false;
   uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());
   uint64_t heartbeat_sequence_ = 0;

@@ -11,6 +11,7 @@
 #include "node/node_context.h"
 #include "protocol/group.pb.h"
 #include "protocol/node_status.pb.h"
+#include "protocol/position.pb.h"
 
 namespace stripecast {
 
@@ -58,6 +59,11 @@ class Membership {
   [[nodiscard]] virtual std::vector<proto::NodeLoad> ListPeerLoads() const = 0;
   // While set, this node and every peer that hears it count its slot as suspected, unless too many others are.
   virtual void SetLagging(bool is_lagging) = 0;
+
+  // Every later heartbeat carries `version`.
+  virtual void SetLogVersion(const proto::PeerLogVersion& version) = 0;
+  // `handler` gets the log version of each heartbeat from the holder of a slot.
+  virtual void SetLogVersionHandler(Callback<const proto::PeerLogVersion&> handler) = 0;
 };
 
 }  // namespace stripecast

@@ -10,19 +10,14 @@ uint64_t LogWitness::GetHolderKey(SlotIndex slot) const {
 }
 
 void LogWitness::AnnounceVersion(uint64_t version) {
-  const SlotIndex own_slot = *membership_.GetSlot();
-  proto::AnnounceLogVersion announcement;
-  announcement.set_holder_key(GetHolderKey(own_slot));
+  proto::PeerLogVersion announcement;
+  announcement.set_holder_key(GetHolderKey(*membership_.GetSlot()));
   announcement.set_version(version);
-  const proto::GroupConfig& config = membership_.GetGroupConfig();
-  for (int slot = 0; slot < config.slots_size(); ++slot) {
-    if (std::cmp_not_equal(slot, own_slot))
-      context_.rpc_client.Notify(config.slots(slot).internal_address(), announcement);
-  }
+  membership_.SetLogVersion(announcement);
 }
 
 // The latest announcement wins even with a lower version, which a reverted node with a wrong clock can have.
-void LogWitness::HandleAnnouncement(const proto::AnnounceLogVersion& announcement, const RpcResponder& /*responder*/) {
+void LogWitness::HandleAnnouncement(const proto::PeerLogVersion& announcement) {
   PositionLog::VersionMap versions;
   for (SlotIndex slot = 0; std::cmp_less(slot, membership_.GetGroupConfig().slots_size()); ++slot) {
     const uint64_t key = GetHolderKey(slot);
@@ -30,7 +25,7 @@ void LogWitness::HandleAnnouncement(const proto::AnnounceLogVersion& announcemen
       versions.insert(*stored);
     if (key == announcement.holder_key()) versions[key] = announcement.version();
   }
-  log_.SetPeerVersions(std::move(versions));
+  if (versions != log_.peer_versions()) log_.SetPeerVersions(std::move(versions));
 }
 
 bool LogWitness::ProvesRollback(const proto::StreamPage& page) const {

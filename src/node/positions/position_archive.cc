@@ -121,8 +121,11 @@ bool PositionArchive::MayHaveUpdateSince(FileId file, WallTime time) const {
   return HasFile(file) && (last_time == last_update_times_.end() || last_time->second >= time);
 }
 
-void PositionArchive::ReadFile(FileId file, RecordFilter filter, FileCompletion done) {
-  QueueOperation({.file_index = std::to_underlying(file), .filter = std::move(filter), .done = std::move(done)});
+void PositionArchive::ReadFile(FileId file, RecordFilter filter, std::string account, FileCompletion done) {
+  QueueOperation({.file_index = std::to_underlying(file),
+                  .filter = std::move(filter),
+                  .account = std::move(account),
+                  .done = std::move(done)});
 }
 
 void PositionArchive::UpdateFile(FileId file, Update update, FileCompletion done) {
@@ -138,7 +141,7 @@ void PositionArchive::StartOperation() {
   const uint32_t file_index = operations_.front().file_index;
   if (!stored_files_[file_index]) return loop_.Post(lifetime_.Bind([this] { ContinueOperation({}); }));
   disk_.ReadFile(GetFilePath(file_index), lifetime_.Bind([this, file_index](const Result<Buffer>& file) {
-    const auto records = file ? ListEncodedRecords(file->span()) : ForwardError(file);
+    const auto records = file ? ListEncodedRecords(file->span(), FindOnlyAccount(file_index)) : ForwardError(file);
     if (records && !search_keys_.contains(file_index)) IndexFile(file_index, *records);
     if (records) operations_.front().stored_bytes = *file;
     if (records) return ContinueOperation(*records);
@@ -149,6 +152,15 @@ void PositionArchive::StartOperation() {
     }
     FinishOperation(ForwardError(records));
   }));
+}
+
+std::string_view PositionArchive::FindOnlyAccount(uint32_t file_index) const {
+  const std::string& account = operations_.front().account;
+  const auto needs_other_records = [&](const Operation& operation) {
+    return operation.file_index == file_index && operation.account != account;
+  };
+  if (!search_keys_.contains(file_index) || std::ranges::any_of(operations_, needs_other_records)) return {};
+  return account;
 }
 
 void PositionArchive::ContinueOperation(const std::vector<EncodedRecord>& records) {

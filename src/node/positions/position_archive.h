@@ -57,8 +57,8 @@ class PositionArchive {
   [[nodiscard]] bool MayHaveUpdateSince(FileId file, WallTime time) const;
 
   // Returns the records of `file` that pass `filter` and have not expired by `retention_clock`. It decodes no
-  // others, and writes nothing.
-  void ReadFile(FileId file, RecordFilter filter, FileCompletion done);
+  // others, and writes nothing. If `account` is not empty, `filter` passes only records of it, which is faster.
+  void ReadFile(FileId file, RecordFilter filter, std::string account, FileCompletion done);
   // Durably applies `update`, which may be empty, to `file`. It also drops the records that are older than
   // kPositionRetention by `retention_clock`, unless that is the only change and the disk refuses it. Returns all
   // records of the file.
@@ -68,6 +68,7 @@ class PositionArchive {
   struct Operation {
     uint32_t file_index = 0;
     RecordFilter filter;  // Empty for an update.
+    std::string account;
     Update update;
     FileCompletion done;
     Buffer stored_bytes;  // Of the file, once it has been read.
@@ -76,6 +77,8 @@ class PositionArchive {
   void ListFiles(Completion<> done);
   void QueueOperation(Operation operation);
   void StartOperation();
+  // Returns an empty string unless the file is indexed and all its queued operations need only one account's records.
+  [[nodiscard]] std::string_view FindOnlyAccount(uint32_t file_index) const;
   void ContinueOperation(const std::vector<EncodedRecord>& records);
   void IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records);
   void FinishReads(const std::vector<EncodedRecord>& records);

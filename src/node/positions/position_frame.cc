@@ -220,12 +220,13 @@ Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
   return frame;
 }
 
-Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes) {
+Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes, std::string_view required_text) {
   uint64_t version = 0;
   std::vector<EncodedRecord> records;
   const auto add_field = [&](int number, uint64_t integer, std::string_view field_bytes) {
     if (number == proto::PositionFrame::kFormatVersionFieldNumber) version = integer;
-    if (number == proto::PositionFrame::kRecordsFieldNumber) records.push_back({.bytes = field_bytes});
+    if (number == proto::PositionFrame::kRecordsFieldNumber && field_bytes.contains(required_text))
+      records.push_back({.bytes = field_bytes});
   };
   const auto message = VerifyFrame(bytes);
   if (!message || !VisitFields(*message, add_field)) return MakeCorruptionError();

@@ -46,7 +46,7 @@ struct EncodedRecord {
 Result<proto::StreamRecord> DecodeRecord(const EncodedRecord& encoded);
 
 // Returns the records of the frame at the start of `bytes` without allocating them, and fails as
-// ConsumePositionFrame does.
-Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes);
+// ConsumePositionFrame does. It skips the records whose encoding does not contain `required_text`.
+Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes, std::string_view required_text = {});
 
 }  // namespace stripecast

@@ -258,26 +258,24 @@ void PositionLog::StartCommit() {
 void PositionLog::WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size,
                                Completion<> done) {
   const uint64_t end_offset = offset + data.size();
-  auto on_written = [=, this, done = std::move(done)](Result<> written) mutable {
-    if (!written) return done(std::move(written));
-    if (end_offset >= min_file_size) return SyncLogFile(file_index, end_offset, std::move(done));
-    Buffer zeros = Buffer::AllocateZeroed(std::min(kMinFileSize, min_file_size - end_offset));
-    WriteDurably(file_index, end_offset, std::move(zeros), min_file_size, std::move(done));
-  };
-  disk_.Write(GetLogPath(file_index), offset, std::move(data), lifetime_.Bind(std::move(on_written)));
-}
-
-void PositionLog::SyncLogFile(size_t file_index, uint64_t written_size, Completion<> done) {
-  auto finish = [this, file_index, written_size, done = std::move(done)](Result<> synced) mutable {
-    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], written_size);
+  if (end_offset < min_file_size) {
+    auto write_zeros = [=, this, done = std::move(done)](Result<> written) mutable {
+      if (!written) return done(std::move(written));
+      Buffer zeros = Buffer::AllocateZeroed(std::min(kMinFileSize, min_file_size - end_offset));
+      WriteDurably(file_index, end_offset, std::move(zeros), min_file_size, std::move(done));
+    };
+    return disk_.Write(GetLogPath(file_index), offset, std::move(data), lifetime_.Bind(std::move(write_zeros)));
+  }
+  auto finish = [this, file_index, end_offset, done = std::move(done)](Result<> synced) mutable {
+    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], end_offset);
     is_name_durable_[file_index] = synced.has_value();
     done(std::move(synced));
   };
-  disk_.SyncFile(GetLogPath(file_index),
-                 lifetime_.Bind([this, file_index, finish = std::move(finish)](Result<> synced) mutable {
-                   if (!synced || is_name_durable_[file_index]) return finish(std::move(synced));
-                   disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
-                 }));
+  disk_.WriteAndSync(GetLogPath(file_index), offset, std::move(data),
+                     lifetime_.Bind([this, file_index, finish = std::move(finish)](Result<> synced) mutable {
+                       if (!synced || is_name_durable_[file_index]) return finish(std::move(synced));
+                       disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
+                     }));
 }
 
 }  // namespace stripecast

@@ -112,7 +112,6 @@ class PositionLog {
   void StartCommit();
   // Writes `data` and then zeros up to `min_file_size`, in pieces, so that a large file takes no memory.
   void WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size, Completion<> done);
-  void SyncLogFile(size_t file_index, uint64_t written_size, Completion<> done);
 
   EventLoop& loop_;
   Disk& disk_;

@@ -40,6 +40,7 @@ void PositionReplica::Open(Completion<> done) {
   store_.Open([this, done = std::move(done)](Result<> opened) mutable {
     if (opened) {
       AddMethods();
+      membership_.SetLogVersionHandler(lifetime_.Bind(std::bind_front(&LogWitness::HandleAnnouncement, &witness_)));
       membership_.AddObserver(lifetime_.Bind([this] { HandleMembershipChange(); }));
       HandleMembershipChange();
     }
@@ -56,8 +57,6 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
   server.AddMethod<proto::AccessShards>(Role::kServer, std::bind_front(&PositionReplica::HandleShardAccess, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
-  server.AddMethod<proto::AnnounceLogVersion>(Role::kServer,
-                                              std::bind_front(&LogWitness::HandleAnnouncement, &witness_));
   server.AddMethod<proto::ClaimGroup>(Role::kServer, std::bind_front(&ClaimAcceptor::HandleClaim, &claims_));
   server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
 }

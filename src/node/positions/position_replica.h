@@ -97,7 +97,7 @@ class PositionReplica {
   PositionStore store_;
   ClaimAcceptor claims_;
   HintClient hints_;
-  LogWitness witness_{context_, membership_, store_.log()};
+  LogWitness witness_{membership_, store_.log()};
   PeerLeases leases_;
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.

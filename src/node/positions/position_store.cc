@@ -228,7 +228,8 @@ void PositionStore::FindEntries(const proto::EntryQuery& query, uint32_t cursor,
     if (found && range->end() >> PageRange::kBucketShift < query_end) found->set_next_cursor(range->end());
     done(std::move(found));
   };
-  ReadFiles(std::move(files), is_match, std::move(page), std::move(set_cursor), /*includes_hidden_records=*/true);
+  ReadFiles(std::move(files), is_match, std::move(page), std::move(set_cursor), /*includes_hidden_records=*/true,
+            query.link_id() == 0 && query.stream_id() == 0 ? query.account() : "");
 }
 
 void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> done) {
@@ -296,14 +297,15 @@ bool PositionStore::IsIdle(const proto::StreamRecord& record) {
 }
 
 void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                              Completion<proto::StreamPage> done, bool includes_hidden_records) {
+                              Completion<proto::StreamPage> done, bool includes_hidden_records,
+                              const std::string& account) {
   if (files.empty()) {
     return PostResult(loop_, Completion<proto::StreamPage>(lifetime_.Bind(std::move(done))),
                       Result<proto::StreamPage>(std::move(page)));
   }
   const PositionArchive::FileId file = files.extract(files.begin()).value();
-  archive_.ReadFile(file, filter,
-                    [this, files = std::move(files), filter, includes_hidden_records, page = std::move(page),
+  archive_.ReadFile(file, filter, account,
+                    [this, files = std::move(files), filter, account, includes_hidden_records, page = std::move(page),
                      done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
                       if (!records) return done(ForwardError(records));
                       for (const auto& [id, record] : *records) {
@@ -312,7 +314,7 @@ void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filte
                         (*page.add_records() = record).set_may_be_stale(is_hidden);
                       }
                       ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done),
-                                includes_hidden_records);
+                                includes_hidden_records, account);
                     });
 }
 

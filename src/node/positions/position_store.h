@@ -59,9 +59,11 @@ class PositionStore {
   [[nodiscard]] bool IsIdle(const proto::StreamRecord& record);
 
   // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it. It omits
-  // hidden records, unless `includes_hidden_records` is set, which returns them with may_be_stale.
+  // hidden records, unless `includes_hidden_records` is set, which returns them with may_be_stale. For `account`, see
+  // PositionArchive::ReadFile.
   void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                 Completion<proto::StreamPage> done, bool includes_hidden_records = false);
+                 Completion<proto::StreamPage> done, bool includes_hidden_records = false,
+                 const std::string& account = {});
   // Calls PositionArchive::UpdateFile, and logs the number of files.
   void UpdateFile(PositionArchive::FileId file, PositionArchive::Update update, PositionArchive::FileCompletion done);
   // Merges each entry into the archive, in order.

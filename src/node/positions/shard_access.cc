@@ -1,5 +1,7 @@
 #include "node/positions/shard_access.h"
 
+#include "protocol/record_id.h"
+
 namespace stripecast {
 namespace {
 
@@ -24,6 +26,16 @@ Task<> LoadArchivedCopies(PositionStore& store, const proto::AccessShards& reque
   if (!page) co_return ForwardError(page);
   for (const proto::StreamRecord& record : page->records()) store.log().MergeRecord(record);
   co_return {};
+}
+
+// Adds the revocations of the signed URLs that `copies` name to `page`.
+void AddUrlRevocations(const PositionLog& log, const proto::StreamPage& copies, proto::StreamPage& page) {
+  for (const proto::StreamRecord& copy : copies.records()) {
+    for (const uint64_t link_id : {copy.ticket().link_id(), copy.ticket().first_link_id()}) {
+      const PositionLog::EntryHandle entry = link_id == 0 ? nullptr : log.FindEntry(GetRevocationId(link_id, ""));
+      if (entry) *page.add_records() = entry->record;
+    }
+  }
 }
 
 Task<> ImportRecords(PositionStore& store, proto::AccessShards request) {
@@ -71,6 +83,7 @@ Task<proto::StreamPage> AccessShards(PositionStore& store, HintClient& hints, pr
   if (!search) co_return page;
   const Task<proto::StreamPage>& pending_search = *search;
   auto found = co_await pending_search;
+  if (found && request.includes_url_revocations()) AddUrlRevocations(log, *found, page);
   if (found) found->MergeFrom(page);
   co_return found;
 }

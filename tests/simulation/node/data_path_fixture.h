@@ -31,6 +31,8 @@ struct FakeMembership final : Membership {
   void SetLoad(const proto::NodeLoad& new_load) override { load = new_load; }
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return peer_loads; }
   void SetLagging(bool is_now_lagging) override { is_lagging = is_now_lagging; }
+  void SetLogVersion(const proto::PeerLogVersion& /*version*/) override {}
+  void SetLogVersionHandler(Callback<const proto::PeerLogVersion&> /*handler*/) override {}
 
   std::optional<SlotIndex> own_slot = 0;
   proto::GroupConfig config;

@@ -101,9 +101,7 @@ class AccountClient {
     const auto link = VerifyLinkToken(keys_, page_path.substr(page_path.find('#') + 1), loop_.GetWallTime());
     if (!link) co_return ForwardError(link);
     const auto lookup = CallAsync<proto::TitleLocation>(&CatalogApi::LookUpCachedTitle, catalog_, link->title());
-    const Result<> checked = co_await CallAsync(&StreamApi::CheckLink, streams_, *link);
     const auto location = co_await lookup;
-    if (!checked) co_return checked;
     if (!location) co_return ForwardError(location);
     const AdmissionRequest request{.title = link->title(),
                                    .start_time = Duration(loop_.GenerateRandom() % (5000s / 1us)),
