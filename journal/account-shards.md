@@ -78,15 +78,11 @@ carry over to other machines; at this rate, nearly every request wakes an idle p
 
 After a fault, the last two columns count from 5 s on, and omit the starts of titles that only the lost group has. The retries of those add the packets.
 
-**The target of 5,000 a second at 125 groups is not measured.** Both larger runs failed, on 32 cores with a load average of about 120. At 125 groups, a stand-in
+**This build was not measured at the target of 5,000 a second and 125 groups.** Both larger runs failed, on 32 cores with a load average of about 120. At 125 groups, a stand-in
 missed a timeout while the titles were published. At 6 groups and 1,000 a second, 280 a second completed and the rest timed out: retries and hedges add load, and nothing sheds it.
 
-An operation is about 113 requests to nodes, of which 96 are six rounds to 16 nodes of the shard: signing, the URL check, the read before the reservation, the
-registration, the list and its revocations. At the CPU times above, 5,000 a second would need about 70 cores in the cluster. [start-cost.md](start-cost.md) has later profiles. Not yet tried, in the order of their expected gain:
-
-1. Batch the requests to one group, as `PositionQuorum` does. That helps small clusters most.
-2. A synced write is on six nodes of eight, so three current ones suffice for a read, once imports wait for six too. That halves five of the rounds.
-3. Skip the read before the reservation for a start whose URL was just checked, and return the links' revocations with the list.
+An operation was about 113 requests to nodes, of which 96 were six rounds to 16 nodes of the shard: signing, the URL check, the read before the reservation, the
+registration, the list and its revocations. [start-cost.md](start-cost.md#the-second-round) has the changes that cut them to 40, the shedding of load, and the runs at 125 groups.
 
 | Check | Result |
 |---|---|

@@ -1,8 +1,8 @@
 # The CPU cost of a start
 
-Status: three causes are removed. The fix of a fourth, the announcements, is measured but [not merged](#why-the-announcements-are-still-sent-for-each-commit). **All three goals are still missed:** 3 ms for a start through a gateway, no more CPU time than 0.3.0 for library viewers, and nginx's figure for direct delivery.
+Status: the announcements are gone, and an operation of the accounts benchmark needs a quarter of its packets; see [the second round](#the-second-round). **The goals for CPU time are still missed.**
 
-All runs had TLS and one group of 7+1, on eight cores of a host with a load average of 100 to 140. The builds of each table ran at the same time, once. On that host a wakeup costs several times what
+The sections before that one are of the first round. All runs had TLS and one group of 7+1, on eight cores of a host with a load average of 100 to 140. The builds of each table ran at the same time, once. On that host a wakeup costs several times what
 it does on an idle one, so only the ratios and counts carry over. Profiles are from `perf record -e cpu-clock` on the servers, without call graphs.
 
 ## Problem
@@ -24,12 +24,12 @@ does not show whose messages those are; counting the requests by method in `RpcS
 
 | Cause | Change | Its own gain |
 |---|---|---|
-| Each sync [announced the log's version](bugs/streams-snapshot-validates-old-disk.md) to seven peers. A start has two syncs on eight nodes, which made 112 messages | Not merged: one announcement at once, and then the latest version every 0.5 s | 12% of the nodes' CPU time at 27 library starts a second, 3% at 2.6, none at 0.3. The next two changes do not affect library viewers |
+| Each sync [announced the log's version](bugs/streams-snapshot-validates-old-disk.md) to seven peers. A start has two syncs on eight nodes, which made 112 messages | Not merged, and later replaced: one announcement at once, and then the latest version every 0.5 s | 12% of the nodes' CPU time at 27 library starts a second, 3% at 2.6, none at 0.3. The next two changes do not affect library viewers |
 | The limit of a URL without an account has no bucket, so each node read all of its records for each start: 6% of all samples with fewer than 900 streams, and linear in their number | An index of the copies in memory, by the archive's search keys | That scan is gone |
 | An admission read a link's revocations, and then its streams, from the same nodes | One request | One round of five; not measured alone |
 | `std::map` for the log's entries | `absl::btree_map` | Lookups fell from 1.0% to 0.45% of a direct delivery profile, which is below the noise of its total |
 
-### Why the announcements are still sent for each commit
+### Why the limit on announcements was not merged
 
 Any change of the messages shifts the simulator's random sequence, and with this one `PathPacingTest.RandomLossOnAShortPathCausesNoLimit` fails with 3 limited units instead of 0. That test passes by the choice of its seed: **19 of seeds 1 to 64 fail,
 both with and without the change,** with 1 to 5 units. The simulator lost whole segments of up to 45 packets, so that two losses exceeded `PathPacer`'s allowance of 20 kB.
@@ -78,18 +78,59 @@ Builds that give a server the same work differ by up to a third here, so the cou
 The gateway took 0.09 cores and the head-end 0.04 in the last row. `server_gbit_per_cpu_s` was 1.96, 2.00 and 1.95, so it shows no gain; fixed costs dominate at this size. The last profile has the nodes' kernel at 39%, their own code at 13%, libc at 9%,
 libcrypto at 8%, AES-GCM at 4.5%, the gateway at about 13% and the head-end at about 5%.
 
+Short runs also include the nodes' CPU calibrations, which repeat after 5, 10 and 20 s in both releases. `MeasureTransfer` tops the node's own symbols for that reason alone.
+
+## The second round
+
+An operation is a signing, a start through that URL with `max_streams`, and a list. The counts follow from the code, for groups of eight. The changes were measured only together, because a build took a quarter of an hour.
+
+| Change | Its own gain for each operation | Its price |
+|---|---|---|
+| `PeerHeartbeat` carries the log's version | About 150 messages: 21 commits, each announced to seven peers | A revert is not detected if it loses only the commits after the node's last heartbeat, at most 0.2 s. Before, that was the time to send a message |
+| A shard's read asks three nodes of each group, and the rest after a failure or a delay | 10 of the 16 requests of each read | A move's imports wait for six nodes instead of four. A node that is paused and not yet suspected costs 30 ms |
+| The admission checks the URL, so the gateway does not | One read and one HTTP call | A revoked URL gets 503 instead of 403 from a full gateway |
+| A list's read returns the revocations of its URLs | One read, and its round trip | A hash for each copy on each node |
+| A commit's write and sync are one job | Two of the four thread switches of each of 21 commits | |
+| A list skips the records of a file that lack the account's name | Decoding about 580 records on each node | |
+| A gateway finds a URL's unused playback by an index | A scan of all its playbacks for each start | |
+
+That leaves 40 requests of 113: three reads of 6, the owner's operation, 5 writes of the reservation and 16 of the registration.
+
+**Why three nodes suffice.** Every write of a shard already waited for six of eight, since it reads too. A node counts only if it has caught up since its start, so a lost or reverted disk takes no copy away.
+Any hidden record, restored disk or failure falls back to the six of before.
+
+**A bug that a test found.** `CallWriteQuorum`'s last parameter became a count, and one caller's `true` became a quorum of one. `ACatchUpCopiesTheOldPositionsOfARemovedGroup` failed.
+
+### Overload
+
+Before, six groups answered 280 operations a second of 1,000. Once the latency passed 100 ms, every request went to a third group, and after 2 s it timed out and the client repeated it at each head-end.
+
+| Option | Outcome |
+|---|---|
+| Refuse by the lag of the head-end's loop | Rejected: it does not show an overload of the nodes or their disks |
+| Refuse with `unavailable` | Rejected: the client repeats that at every head-end, five times a second |
+| A limit that adapts to the latency | Rejected: a slow disk looks like a queue |
+| 256 requests in progress, a queue for bursts, and `resource_exhausted` (chosen; `LoadShedder`) | The head-ends bound what the nodes get. A request stops counting after 1 s, so a dead group cannot hold the permits |
+
+The delay of a hedge is now four times the mean latency, so hedges stay rare when everything is slow. Nodes refuse nothing themselves.
+
+RESULTS
+
+### The waits of the evening peak
+
+In the simulator, where CPU time is free, one group of `evening_peak.json` with its pause, its dead node and both bursts had starts of 0.17 s and seeks of 0.13 s at p99. It had three times the starts, and no restart of a head-end.
+The protocol and the links thus fit the bounds of 0.25 s. The rest is probably the wait for a core, as the scenario keeps 29 of 32 busy; no real run was made to confirm that.
+
 ## What remains, in the order of the expected gain
 
 None of these was tried.
 
-1. **Put the log's version in `PeerHeartbeat`.** That removes all announcements, at least 17 a second on each node beside its 35 heartbeats, with a window of 0.2 s instead of the 0.5 s above. It shifts the simulator's sequence too. I estimate them at 3 of the 4 points that steady playback has lost.
-2. **Fewer nodes in each round.** A start still has five rounds to eight nodes: the URL check, the link's read, the reservation, the registration and the gateway's watch, with an account also the stored use. The shard's rounds go to 16 nodes in a
-   larger cluster. Each request wakes a node, at about 0.1 ms here, so 3 ms needs most of them gone or batched. [account-shards.md](account-shards.md) lists the options. The gateway's URL check cannot simply be dropped:
-   it fails unless the revocations are complete, and the admission does not.
-3. **One sync for the reservation and the registration** where the stream's group holds its shard, as in every cluster of up to three groups.
-4. **One job for a commit.** `Disk::Write` and `Disk::SyncFile` each open the file and cross to a worker and back, which is four wakeups for each sync.
-5. **The end of a stream** costs a read, a synced write and a copy, each to eight nodes, in batches of 250 ms.
-6. **Direct delivery.** Reports already share the gateway's messages to the nodes, since loaders report at the start of a unit. The two thread changes of each report and the 16 handshakes of each player remain.
+1. **The two syncs of a start are sequential.** On [separate machines](real-machines-0.4.md), they are probably most of the admission's 0.19 s. Running them together halves that, but a power loss could then leave a shard's copy
+   of a stream that its group never stored. A list cannot tell that from a reverted group, and would show it as playing.
+2. **One sync for both** where the stream's group holds its shard, as in every cluster of up to three groups.
+3. **A library viewer's eight handshakes.** libcrypto and libssl had about a fifth of the nodes' samples during such starts, and the kernel over a third. A viewer needs every node within 14 s, so lazy connections help only shorter
+   sessions. Resumption exists, but a new process has no ticket.
+4. **The end of a stream** costs a read, a synced write and a copy, each to eight nodes, in batches of 250 ms.
+5. **Batches of shard requests.** At 125 groups and 5,000 operations a second, a head-end sends a group one request in about 35 ms, so only small clusters would gain.
+6. **Direct delivery.** The two thread changes of each report and the 16 handshakes of each player remain.
 7. The limit of a URL returns all of that URL's active streams from each node, so a start costs time in proportion to them.
-
-Short runs also include the nodes' CPU calibrations, which repeat after 5, 10 and 20 s in both releases. `MeasureTransfer` tops the node's own symbols for that reason alone.

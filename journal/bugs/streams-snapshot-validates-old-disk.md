@@ -56,7 +56,7 @@ last write that was delayed by over 1 s or torn after an idle second, and a file
 **Tests.** `DurableHintTest.ABackup*GivesAnError`, `RestoredDiskTest`, `RestoreDetectionTest` and `tests/integration/streams/test_restored_disks.py`. The last fails on 0.3.0.
 
 **Reverted volumes.** A snapshot of a volume or a machine keeps the metadata too. So does returning to the original directory after running on a copy. Each node therefore announces the version of each synced
-commit to its peers, which log it (`LogWitness`). One peer that ran on and was not reverted exposes the rest. That costs one small message to each peer for each commit, and at most one more commit every 0.4 s on a
+commit to its peers, which log it (`LogWitness`). One peer that ran on and was not reverted exposes the rest. That at first cost one small message to each peer for each commit, until [the heartbeats carried it](../start-cost.md#the-second-round), and at most one more commit every 0.4 s on a
 node that is otherwise idle. `StreamServiceTest.PeersDetectThreeVolumesThatWereRevertedBesideADeadNode` shows it.
 
 The new messages shifted the simulator's random sequence, and `PathPacingTest.TightDownlinksWithShortQueuesCostFewRetransmissions` then failed with 1.206 sent bytes for each byte of media, against a limit of 1.18. Over
