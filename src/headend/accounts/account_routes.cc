@@ -50,7 +50,8 @@ AccountRoutes::AccountRoutes(HeadendContext headend, StreamContext context, Stre
   add_route("GET", "/v1/accounts/{account}/revocation-time", &AccountRoutes::GetRevocationTime);
   add_route("DELETE", {"/v1/accounts/{account}/streams", {}, {"revocation_unix_ms"}}, &AccountRoutes::RevokeAccount);
   add_route("DELETE", "/v1/urls/{link_id}", &AccountRoutes::RevokeLink);
-  add_route("POST", {"/v1/urls", {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn"}, {}, kBeforeStart},
+  add_route("POST",
+            {"/v1/urls", {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn"}, {}, kBeforeStart},
             &AccountRoutes::SignLink);
   add_route("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, &AccountRoutes::CheckLink);
 }

@@ -159,17 +159,15 @@ void PositionReplica::HandleShardAccess(proto::AccessShards request, const RpcRe
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
   const uint64_t group_id = request.source().group_id();
   PositionImporter::Plan plan{.kind = PositionImporter::Kind::kOtherGroup,
-                              .get_source_config = [source = request.source()]() -> const auto& {return source;
-}
-, .max_age = std::chrono::milliseconds(request.max_age_ms())
-};  // namespace stripecast
-imports_.erase(group_id);
-imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
-  const auto entry = imports_.find(group_id);
-  if (!entry->second.IsComplete()) return;
-  responder.Reply(proto::Empty());
-  imports_.erase(entry);
-});
+                              .get_source_config = [source = request.source()]() -> const auto& { return source; },
+                              .max_age = std::chrono::milliseconds(request.max_age_ms())};  // namespace stripecast
+  imports_.erase(group_id);
+  imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
+    const auto entry = imports_.find(group_id);
+    if (!entry->second.IsComplete()) return;
+    responder.Reply(proto::Empty());
+    imports_.erase(entry);
+  });
 }
 
 // For a head-end that cannot reach the group's owner.
@@ -240,13 +238,12 @@ void PositionReplica::ImportFromFormerHolders() {
   for (const std::string& address : membership_.ListFormerHolderAddresses()) {
     proto::GroupConfig source = membership_.GetGroupConfig();
     source.mutable_slots(static_cast<int>(slot))->set_internal_address(address);
-    PositionImporter::Plan plan{.kind = PositionImporter::Kind::kFormerHolder,
-                                .get_source_config = [source]() -> const auto& {return source;
+    PositionImporter::Plan plan{
+        .kind = PositionImporter::Kind::kFormerHolder,
+        .get_source_config = [source]() -> const auto& { return source; },
+        .skipped_slots = static_cast<SlotMask>(GetErasureScheme(source).GetAllSlots() & ~GetSlotBit(slot))};
+    former_holder_imports_.try_emplace(address, context_, store_, std::move(plan), [] {});
   }
-  , .skipped_slots = static_cast<SlotMask>(GetErasureScheme(source).GetAllSlots() & ~GetSlotBit(slot))
-};
-former_holder_imports_.try_emplace(address, context_, store_, std::move(plan), [] {});
-}
 }
 
 bool PositionReplica::AwaitsFormerHolder() const {

@@ -110,9 +110,8 @@ std::vector<Admission> MoveFaults::EndViewers() {
 
 void MoveFaults::CheckViewersStayEnded(const std::vector<Admission>& grants) {
   for (const Admission& grant : grants) {
-    const auto renewed = world_.Await<StreamGrant>([&](auto done) {
-      StreamApi(*client_).CreateGrantRenewer()({grant.ticket, ViewerPosition{}}, done);
-    });
+    const auto renewed = world_.Await<StreamGrant>(
+        [&](auto done) { StreamApi(*client_).CreateGrantRenewer()({grant.ticket, ViewerPosition{}}, done); });
     CheckInvariant(!renewed, "Access: a revoked or fenced viewer of stream {} has a new ticket",
                    FormatId(grant.stream_id));
   }

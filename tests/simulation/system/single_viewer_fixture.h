@@ -50,9 +50,8 @@ class SingleViewerFixture : public testing::Test {
     SyntheticTitle title{"film"};
     title.units.assign(20, {Buffer::AllocateZeroed(unit_length), 2s});
     const auto client = TitleClient::Create(process_.runtime(), *headends_, cluster_.token());
-    EXPECT_TRUE(world_.Await<IngestResult>([&](auto done) {
-      client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done);
-    }));
+    EXPECT_TRUE(world_.Await<IngestResult>(
+        [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
 
     const Runtime runtime{loop, process_.runtime().transport, process_.runtime().metrics, process_.runtime().deleter};
     std::unique_ptr<Viewer> viewer;
