@@ -46,3 +46,21 @@ playbacks count before their first bytes do. Now the bitrate that the average ha
 
 An authorization shows only that the player is downloading. Its stream is held as if it had two minutes of media. `max_streams` revokes a player that has fetched the last segment first, so that the next
 episode displaces nobody; behind a CDN, 22 s without an authorization stand for that. Making the last segment uncacheable would have been exact, but costs a short title a tenth of its hits.
+
+## What a playback costs
+
+`python3 -m tools.benchmark.cdn_control DIRECTORY`, with TLS, one gateway thread, eight nodes and an account for each playback. The first figure is for 5,000 playbacks on six cores, and
+the second for 3,000 on two cores of a busy host. A request's cost is the increase over the idle playbacks.
+
+| | Gateway | The group's nodes together | Head-end |
+|---|---|---|---|
+| An idle playback, in µs a second, with the servers' fixed costs | 2.5, 2.7 | 28, 27 | 4.7, 5.1 |
+| An authorization, in µs | 85, 95 | Noise: -21, 25 | Noise |
+| A report, in µs | 68, 82 | 18, 43 | Noise |
+| Memory for a playback, in KiB | 4.3, 4.4 | 34, 31 | 0.9, 0.5 |
+
+An authorization sends nothing to the nodes, apart from a longer hold in the next lease request. At about 1,000 requests a second, each wakes the gateway's thread by itself, so these are upper bounds.
+
+Derived from the worse figures: a playback with two tracks and a report every 2 s takes 68 µs of a gateway's CPU time in each second. So 750,000 behind a CDN take 51 cores, or 71 within the limit of 72%, and 3.2 GiB.
+That is ten gateways of eight cores, with one for a failure, before their origin traffic; all 1,000,000 would need 13. The 750,000 also take 41 cores and 24 GiB on 1,000 nodes. The nginx configuration
+adds a probe to each request, which is not counted here.

@@ -89,3 +89,7 @@ All runs had TLS, on a host of 32 cores that other work saturated.
 | `proxy_faults.json` with a quarter of the viewers, titles, links and cache, on four cores, after the change of the CPU limit | Passes: 296 viewers, no stall, start p99 0.91 s, seek p99 0.51 s. [gateway-bursts.md](gateway-bursts.md) has the runs at full size |
 | CPU time of a start with a new connection, three playlists and two init segments; 3 × 500 at a load average of 90 to 115 | Gateway 7.5 to 7.7 ms, nodes 15 to 17 ms, head-end 3.2 ms. The goal of 3 ms is missed. [start-cost.md](start-cost.md) has the profile and later figures |
 | Growth of the gateway's RSS for each of those playbacks | 8.8, 1.7 and 0.2 KiB |
+
+Without cache hits, `scenarios/open/gateway_cpu_benchmark.json` plays 2.64 Gbit for each CPU-second of the servers, with TLS: 1,000 stock players, 0.81 cores for the nodes, 0.69 for the gateway, and 6% hits.
+Debian's nginx had 5.01, and 4.66 on a busier host. That is 0.53 times, where 0.6 is required. With a quarter of the players on two shared cores, the figures were 2.01 and 4.65. Each byte is encrypted twice and decrypted once,
+and the nodes alone take as much as nginx.

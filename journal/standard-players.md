@@ -33,3 +33,7 @@ One more run, after the redesign of delivery (048cc37), passed every step, now a
 50 Mbit/s nodes that 66 other viewers filled, with a node and the head-end dead, no player or other viewer stalled. The longest
 waits were 0.9 to 3.7 s, and 16 s for GStreamer's DASH, which fills a long buffer before it plays.
 With mpv 0.41, `--players mpv-hls-seeks` passed both parts in one run, at most 0.13 s behind nginx.
+
+With the gateway as a cache, one trial of the part `idle` ran on a host with a load average above 100. The reference had lost its DASH segments when their names changed, which is fixed. hls.js, Shaka Player, mpv and
+GStreamer's DASH were at most 0.39 s behind nginx. dash.js passed one of two trials: in the other, it played on from an earlier point of a drag. GStreamer's HLS lost its playhead in a drag in both
+trials, once on nginx and once on the gateway, and its first start took 0.73 s longer than on nginx. I did not find the cause of either fault.
