@@ -1,7 +1,9 @@
 #include "io/disk/file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -16,11 +18,17 @@ Result<std::shared_ptr<const File>> File::Open(const std::filesystem::path& path
   return std::make_shared<File>(path, descriptor);
 }
 
+File::File(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {
+  struct statfs file_system{};
+  is_in_memory_ = fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
 File::~File() { close(descriptor_); }
 
 bool File::ReadCached(uint64_t offset, MutableByteSpan destination) const {
   const iovec vector{destination.data(), destination.size()};
-  return preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(destination);
+  const int flags = is_in_memory_ ? 0 : RWF_NOWAIT;
+  return preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset), flags) == std::ssize(destination);
 }
 
 Result<> File::Read(uint64_t offset, MutableByteSpan destination) const {

@@ -14,7 +14,7 @@ class File {
  public:
   // `flags` are those of open(2).
   static Result<std::shared_ptr<const File>> Open(const std::filesystem::path& path, int flags);
-  File(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  File(std::filesystem::path path, int descriptor);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File();
@@ -37,6 +37,7 @@ class File {
  private:
   std::filesystem::path path_;
   int descriptor_;
+  bool is_in_memory_;  // tmpfs has no device to wait for, and rejects RWF_NOWAIT.
 };
 
 // Describes the failure of `operation` on `path`; the cause is errno by default.
