@@ -26,8 +26,6 @@ void RetainFreedMemory() {
   });
 }
 
-void ShareHeapAmongThreads() { mallopt(M_ARENA_MAX, 1); }
-
 void ReserveHeapMemory(size_t byte_count) {
   std::vector<Buffer> blocks;
   for (; byte_count > 0; byte_count -= blocks.back().size()) {

@@ -8,10 +8,6 @@ namespace stripecast {
 // takes a page fault for every 4 KiB. Only the first call has an effect. See journal/buffer-allocation.md.
 void RetainFreedMemory();
 
-// Makes threads that start later allocate from the main thread's heap. Otherwise each of up to dozens keeps its own
-// peak, outside the reserved memory. For a process whose other threads allocate little.
-void ShareHeapAmongThreads();
-
 // Adds `byte_count` bytes of resident memory, in huge pages, to the main thread's heap for good. Call it before
 // real-time work starts: in a virtual machine, the first write to a page can block for many milliseconds.
 void ReserveHeapMemory(size_t byte_count);

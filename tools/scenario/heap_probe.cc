@@ -11,7 +11,7 @@
 namespace {
 
 size_t MeasureLiveHeap() {
-  // The head-end allocates with jemalloc, and the node with glibc.
+  // Only release builds allocate with jemalloc.
   using Mallctl = int(const char* name, void* old_value, size_t* old_length, void* new_value, size_t new_length);
   auto* const mallctl = reinterpret_cast<Mallctl*>(dlsym(RTLD_DEFAULT, "mallctl"));
   if (mallctl == nullptr) {

@@ -5,6 +5,12 @@
 #include "cli/daemon/daemon.h"
 #include "node/node.h"
 
+// The options of jemalloc. All threads share one arena, which keeps its freed memory and splits it for allocations of
+// any size, so that they all come from the memory of ReserveHeapMemory. See journal/buffer-allocation.md.
+// NOLINTNEXTLINE(*-avoid-non-const-global-variables): jemalloc declares it.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "narenas:1,dirty_decay_ms:-1,oversize_threshold:0,lg_extent_max_active_fit:63";
+
 namespace stripecast {
 namespace {
 
@@ -66,7 +72,6 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
 }  // namespace stripecast
 
 int main(int argc, char** argv) {
-  stripecast::ShareHeapAmongThreads();
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.",
                                    stripecast::CompleteNodeOptions, stripecast::ServeNode);
 }
