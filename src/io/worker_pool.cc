@@ -5,6 +5,8 @@
 #include <map>
 #include <mutex>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "base/time.h"
 
@@ -16,19 +18,25 @@ constexpr Duration kIdleTimeout = 2s;
 }  // namespace
 
 struct WorkerPool::State {
+  struct Sleeper {
+    std::condition_variable wakeup;
+    bool is_woken = false;
+  };
+
   // Returns false if the calling thread should exit.
-  bool WaitForJob(std::unique_lock<std::mutex>& lock) {
-    for (bool was_woken = true; jobs.empty() && was_woken;) {
-      ++sleeping_thread_count;
-      job_added.wait_for(lock, kIdleTimeout, [this] { return wakeup_count > 0 || is_stopping; });
-      was_woken = wakeup_count > 0;
-      --(was_woken ? wakeup_count : sleeping_thread_count);
+  bool WaitForJob(std::unique_lock<std::mutex>& lock, const std::shared_ptr<Sleeper>& sleeper) {
+    while (jobs.empty() && !is_stopping) {
+      sleeper->is_woken = false;
+      sleepers.push_back(sleeper);
+      sleeper->wakeup.wait_for(lock, kIdleTimeout, [&] { return sleeper->is_woken || is_stopping; });
+      if (sleeper->is_woken) continue;
+      std::erase(sleepers, sleeper);
+      break;
     }
     return !jobs.empty();
   }
 
   std::mutex mutex;
-  std::condition_variable job_added;
   std::condition_variable thread_exited;
   std::deque<Callback<>> jobs;
   std::map<std::thread::id, std::jthread> threads;
@@ -36,8 +44,8 @@ struct WorkerPool::State {
   // thread would race with OpenSSL's cleanup at process exit.
   std::jthread last_exited_thread;
   size_t running_job_count = 0;
-  size_t sleeping_thread_count = 0;
-  size_t wakeup_count = 0;  // Of threads that were notified, and no longer count as sleeping.
+  // The last one is woken first: its core's cache has the data of the previous jobs, and surplus threads can exit.
+  std::vector<std::shared_ptr<Sleeper>> sleepers;
   bool is_stopping = false;
 };
 
@@ -47,7 +55,7 @@ WorkerPool::WorkerPool(size_t max_thread_count, size_t jobs_per_thread)
 WorkerPool::~WorkerPool() {
   std::unique_lock lock(state_->mutex);
   state_->is_stopping = true;
-  state_->job_added.notify_all();
+  for (const auto& sleeper : state_->sleepers) sleeper->wakeup.notify_one();
   state_->thread_exited.wait(lock, [this] { return state_->threads.empty(); });
 }
 
@@ -56,12 +64,13 @@ void WorkerPool::Submit(Callback<> job) {
   state_->jobs.push_back(std::move(job));
   const size_t job_count = state_->running_job_count + state_->jobs.size();
   const size_t required_count = std::min((job_count + jobs_per_thread_ - 1) / jobs_per_thread_, max_thread_count_);
-  if (state_->threads.size() - state_->sleeping_thread_count >= required_count) return;
-  if (state_->sleeping_thread_count > 0) {
-    --state_->sleeping_thread_count;
-    ++state_->wakeup_count;
+  if (state_->threads.size() - state_->sleepers.size() >= required_count) return;
+  if (!state_->sleepers.empty()) {
+    const auto sleeper = std::move(state_->sleepers.back());
+    state_->sleepers.pop_back();
+    sleeper->is_woken = true;
     lock.unlock();
-    return state_->job_added.notify_one();
+    return sleeper->wakeup.notify_one();
   }
   try {
     std::jthread thread([&state = *state_] { RunJobs(state); });
@@ -74,8 +83,9 @@ void WorkerPool::Submit(Callback<> job) {
 
 void WorkerPool::RunJobs(State& state) {
   std::jthread previous_thread;  // Joined after `lock` is released.
+  const auto sleeper = std::make_shared<State::Sleeper>();
   std::unique_lock lock(state.mutex);
-  while (state.WaitForJob(lock)) {
+  while (state.WaitForJob(lock, sleeper)) {
     Callback<> job = std::move(state.jobs.front());
     state.jobs.pop_front();
     ++state.running_job_count;
