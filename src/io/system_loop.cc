@@ -14,6 +14,12 @@ constexpr size_t kMinBatchingSocketCount = 500;
 constexpr double kMaxWakeupsPerSecond = 173;  // Not in step with the kernel's tick, which samples CPU time.
 constexpr double kMaxWakeupBurst = 50;
 
+// libev's first poll returns at most this many events, so more may be ready.
+constexpr unsigned kMinFullPollEventCount = 64;
+
+// Whether this thread runs the callback of a deferred socket, or a task that such a callback has caused.
+thread_local bool is_work_deferred = false;  // NOLINT(*-avoid-non-const-global-variables)
+
 uint64_t GenerateSeed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -30,7 +36,8 @@ SystemLoop::SystemLoop()
       timers_(*this, [this](TimePoint time) { wakeup_time_ = time; }),
       random_(GenerateSeed()),
       workers_(kMaxWorkerCount) {
-  ev_set_invoke_pending_cb(events_, [](struct ev_loop* /*loop*/) {});  // Run invokes the callbacks.
+  for (const ev::loop_ref loop : {ev::loop_ref(events_), ev::loop_ref(deferred_events_)})
+    ev_set_invoke_pending_cb(loop, [](struct ev_loop* /*loop*/) {});  // Run invokes the callbacks.
   timeout_watcher_.set<IgnoreEvent<ev::timer>>();
   task_watcher_.set<IgnoreEvent<ev::async>>();
   task_watcher_.start();
@@ -42,8 +49,8 @@ WallTime SystemLoop::GetWallTime() const { return std::chrono::floor<Duration>(s
 
 void SystemLoop::Post(Callback<> task) {
   const std::scoped_lock lock(mutex_);
-  tasks_.push_back(std::move(task));
-  if (is_waiting_) EndWait();
+  tasks_.push_back({std::move(task), is_work_deferred});
+  if (is_waiting_ && !(is_work_deferred && is_wait_bounded_)) EndWait();
 }
 
 void SystemLoop::RunOnWorker(Callback<> work, Callback<> on_done) {
@@ -66,6 +73,7 @@ void SystemLoop::Run() {
       wakeup_time_ = TimePoint::max();
       timers_.RunExpired();
     }
+    if (deferred_socket_count_ > 0 && Now() >= deferred_poll_time_) RunDeferredEvents();
     RunTasks();
     if (is_stopping_) break;
     if (!PollEvents(EVRUN_NOWAIT)) {
@@ -94,6 +102,14 @@ bool SystemLoop::PollEvents(int poll_flags) {
   return ev_pending_count(events_) > 0;
 }
 
+void SystemLoop::RunDeferredEvents() {
+  deferred_events_.run(EVRUN_NOWAIT);
+  if (ev_pending_count(deferred_events_) < kMinFullPollEventCount) deferred_poll_time_ = Now() + kDeferralInterval;
+  is_work_deferred = true;
+  ev_invoke_pending(deferred_events_);
+  is_work_deferred = false;
+}
+
 void SystemLoop::RecordPreemptedTime() {
   constexpr Duration kSampleInterval = 10ms;
   const TimePoint now = Now();
@@ -109,12 +125,14 @@ void SystemLoop::RunTasks() {
   std::unique_lock lock(mutex_);
   const size_t initial_task_count = tasks_.size();
   for (size_t i = 0; !tasks_.empty() && !is_stopping_ && (i < initial_task_count || Now() < end_time); ++i) {
-    Callback<> task = std::move(tasks_.front());
+    PostedTask task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();
-    std::exchange(task, nullptr)();
+    is_work_deferred = task.is_deferred;
+    std::exchange(task.callback, nullptr)();
     lock.lock();
   }
+  is_work_deferred = false;
 }
 
 void SystemLoop::WaitForWork() {
@@ -125,11 +143,13 @@ void SystemLoop::WaitForWork() {
     const auto has_work = [this] { return !tasks_.empty() || is_stopping_; };
     if (has_work()) return;
     is_waiting_ = true;
+    is_wait_bounded_ = deferred_socket_count_ > 0;
     if (batching_delay > Duration::zero() && task_posted_.wait_for(lock, batching_delay, has_work)) return;
   }
   if (socket_count_ >= kMinBatchingSocketCount) wakeups_.Consume(1, Now());
   ev_now_update(events_);
-  timeout_watcher_.start(ToSeconds(wakeup_time_ - Now()));
+  const TimePoint end_time = deferred_socket_count_ > 0 ? std::min(wakeup_time_, deferred_poll_time_) : wakeup_time_;
+  timeout_watcher_.start(ToSeconds(end_time - Now()));
   PollEvents(EVRUN_ONCE);
   timeout_watcher_.stop();
 }

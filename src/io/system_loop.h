@@ -21,8 +21,17 @@ namespace stripecast {
 //
 // Waking up for each message costs more than handling it, so a loop with many sockets collects events for a few
 // milliseconds. See journal/cpu-per-viewer.md.
+//
+// The first message of a kind in a wakeup also costs several times as much as the next, whose code is in the cache. A
+// viewer's messages are seconds apart and have seconds of slack, so such a loop *defers* their sockets: it polls them
+// only once in kDeferralInterval. The tasks that their callbacks post do not wake another loop that does the same. See
+// journal/server-cpu-time.md.
 class SystemLoop final : public EventLoop {
  public:
+  static constexpr Duration kDeferralInterval = 19ms;
+  // With fewer sockets, most polls would find no message.
+  static constexpr size_t kMinDeferringSocketCount = 128;
+
   SystemLoop();
 
   [[nodiscard]] TimePoint Now() const override;
@@ -52,8 +61,14 @@ class SystemLoop final : public EventLoop {
     Callback<> handler;
   };
 
+  struct PostedTask {
+    Callback<> callback;
+    bool is_deferred = false;
+  };
+
   // Polls once, and returns whether any event is pending.
   bool PollEvents(int poll_flags);
+  void RunDeferredEvents();
   void RunTasks();
   void WaitForWork();
   // Reports time without a core as idle time, because moving work to other threads would then only cost more CPU.
@@ -66,6 +81,9 @@ class SystemLoop final : public EventLoop {
   ev::timer timeout_watcher_{events_};
   std::list<SignalWatcher> signal_watchers_;
   size_t socket_count_ = 0;
+  ev::dynamic_loop deferred_events_{ev::EPOLL};
+  size_t deferred_socket_count_ = 0;
+  TimePoint deferred_poll_time_;
   TokenBucket wakeups_;
 
   TimePoint wakeup_time_ = TimePoint::max();
@@ -76,7 +94,8 @@ class SystemLoop final : public EventLoop {
 
   std::mutex mutex_;
   std::condition_variable task_posted_;
-  std::deque<Callback<>> tasks_;  // Guarded by mutex_.
+  std::deque<PostedTask> tasks_;  // Guarded by mutex_.
+  bool is_wait_bounded_ = false;  // By deferred_poll_time_. Guarded by mutex_.
   std::atomic<bool> is_waiting_ = false;
   std::atomic<bool> is_stopping_ = false;
   WorkerPool workers_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "io/system_loop.h"
 
 namespace stripecast {
@@ -14,8 +16,12 @@ class Socket {
   Socket& operator=(const Socket&) = delete;
   ~Socket();
 
-  void WaitReadable(Callback<> on_ready) { read_wait_.Start(std::move(on_ready)); }
+  void WaitReadable(Callback<> on_ready);
   void WaitWritable(Callback<> on_ready) { write_wait_.Start(std::move(on_ready)); }
+
+  // From now on, SystemLoop may defer the socket while its peer's messages are far apart. For a server's sockets only:
+  // a client's responses are awaited, and may be long.
+  void AllowDeferral() { last_input_time_ = loop_.Now(); }
 
   // `on_end` runs once, in EndAnonymity or on destruction. See AnonymousSockets.
   void SetAnonymous(Callback<> on_end) { on_anonymity_end_ = std::move(on_end); }
@@ -38,10 +44,14 @@ class Socket {
     Callback<> on_ready;
   };
 
+  void SetDeferred(bool is_deferred);
+
   SystemLoop& loop_;
   Wait read_wait_;
   Wait write_wait_;
   Callback<> on_anonymity_end_;
+  std::optional<TimePoint> last_input_time_;  // Set if deferral is allowed.
+  bool is_deferred_ = false;
   bool has_handshake_ = false;
 };
 

@@ -91,6 +91,7 @@ class TcpListener final : public Listener {
 
   void HandleAccepted(std::unique_ptr<Socket> socket, const boost::asio::ip::address& peer) {
     anonymous_sockets_.Add(*socket);
+    socket->AllowDeferral();
     const bool is_tls_required = network_.tls.IsRequired(IsLoopback(peer));
     const bool offers_tls = network_.tls.IsRequired(/*is_loopback_peer=*/false) && network_.tls.HasCertificate();
     if (is_tls_required || !offers_tls) return StartConnection(std::move(socket), is_tls_required);
