@@ -31,7 +31,11 @@ struct FileReader::Request {
     return true;
   }
 
-  MutableByteSpan GetRemainder() { return result.data.buffer.mutable_span().subspan(read_length); }
+  // Allocates as late as possible, to get the memory of the unit that was just sent, which is still in the cache.
+  MutableByteSpan GetRemainder() {
+    if (result.data.buffer.empty()) result.data.buffer = Buffer::Allocate(length);
+    return result.data.buffer.mutable_span().subspan(read_length);
+  }
 
   void AddChunk(ByteSpan chunk) {
     result.data.checksum = ComputeChecksum(chunk, result.data.checksum);
@@ -40,8 +44,10 @@ struct FileReader::Request {
 
   std::string path;
   uint64_t offset = 0;
-  DiskRead result;
+  size_t length = 0;
+  Completion<DiskRead> done;
   uint64_t invalidation_count = 0;
+  DiskRead result{.was_cached = true};
   std::shared_ptr<const File> file;
   size_t read_length = 0;
 };
@@ -53,18 +59,17 @@ FileReader::FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::pat
       close_timer_(loop.CreateTimer([this] { CloseStaleFiles(); })),
       workers_(kMaxWorkerCount) {}
 
+FileReader::~FileReader() = default;
+
 void FileReader::Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) {
-  Request request{path, offset, {.data = {Buffer::Allocate(length)}, .was_cached = true}, invalidation_count_};
+  auto request = std::make_unique<Request>(path, offset, length, std::move(done), invalidation_count_);
   if (const auto entry = open_files_.find(path); entry != open_files_.end()) {
-    request.file = entry->second.file;
+    request->file = entry->second.file;
     entry->second.is_used = true;
   }
-  if (!request.file || length > kMaxInlineLength) return ReadOnWorker(std::move(request), std::move(done));
-  if (!threads_.TryRunInline([&] { request.ReadCachedChunks(); })) {
-    return ReadOnIoThread(std::move(request), std::move(done));
-  }
-  if (!request.result.was_cached) return ReadOnWorker(std::move(request), std::move(done));
-  PostResult(loop_, Completion<DiskRead>(lifetime_.Bind(std::move(done))), std::move(request.result));
+  if (!request->file || length > kMaxInlineLength) return ReadOnWorker(std::move(request));
+  queued_requests_.push_back(std::move(request));
+  if (queued_requests_.size() == 1) loop_.Post(lifetime_.Bind([this] { RunQueuedRequest(); }));
 }
 
 void FileReader::InvalidatePath(const std::string& path) {
@@ -72,23 +77,34 @@ void FileReader::InvalidatePath(const std::string& path) {
   open_files_.erase(path);
 }
 
-void FileReader::ReadOnIoThread(Request request, Completion<DiskRead> done) {
-  const auto shared_request = std::make_shared<Request>(std::move(request));
-  threads_.Submit(
-      IoThreads::Queue::kTransfer, [shared_request] { shared_request->ReadCachedChunks(); },
-      lifetime_.Bind([this, shared_request, done = std::move(done)]() mutable {
-        if (!shared_request->result.was_cached) return ReadOnWorker(std::move(*shared_request), std::move(done));
-        done(std::move(shared_request->result));
-      }));
+void FileReader::RunQueuedRequest() {
+  std::unique_ptr<Request> request = std::move(queued_requests_.front());
+  const auto token = lifetime_.GetToken();
+  if (threads_.TryRunInline([&] { request->ReadCachedChunks(); })) {
+    FinishCachedRead(std::move(request));
+    if (token.expired()) return;
+  } else {
+    Request* const job = request.get();
+    threads_.Submit(
+        IoThreads::Queue::kTransfer, [job] { job->ReadCachedChunks(); },
+        lifetime_.Bind([this, request = std::move(request)]() mutable { FinishCachedRead(std::move(request)); }));
+  }
+  queued_requests_.pop_front();
+  if (!queued_requests_.empty()) loop_.Post(lifetime_.Bind([this] { RunQueuedRequest(); }));
 }
 
-void FileReader::ReadOnWorker(Request request, Completion<DiskRead> done) {
-  workers_.Submit([this, request = std::move(request), done = std::move(done)]() mutable {
-    const Result<> status = ReadBlocking(request);
-    loop_.Post(lifetime_.Bind([this, status, request = std::move(request), done = std::move(done)]() mutable {
-      if (!status) return done(ForwardError(status));
-      CacheFile(request);
-      done(std::move(request.result));
+void FileReader::FinishCachedRead(std::unique_ptr<Request> request) {
+  if (!request->result.was_cached) return ReadOnWorker(std::move(request));
+  request->done(std::move(request->result));
+}
+
+void FileReader::ReadOnWorker(std::unique_ptr<Request> request) {
+  workers_.Submit([this, request = std::move(request)]() mutable {
+    const Result<> status = ReadBlocking(*request);
+    loop_.Post(lifetime_.Bind([this, status, request = std::move(request)] {
+      if (!status) return request->done(ForwardError(status));
+      CacheFile(*request);
+      request->done(std::move(request->result));
     }));
   });
 }

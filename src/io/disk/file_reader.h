@@ -14,6 +14,7 @@ namespace stripecast {
 class FileReader {
  public:
   FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::path directory);
+  ~FileReader();
 
   void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done);
   // Ensures that later reads open `path` again.
@@ -26,8 +27,11 @@ class FileReader {
     bool is_used = true;  // Since the last CloseStaleFiles.
   };
 
-  void ReadOnIoThread(Request request, Completion<DiskRead> done);
-  void ReadOnWorker(Request request, Completion<DiskRead> done);
+  // Runs one request, and posts the next behind the tasks that its completion has posted. So a unit is sent before the
+  // next read evicts it from the processor's cache, and no read evicts the code of a batch of messages.
+  void RunQueuedRequest();
+  void FinishCachedRead(std::unique_ptr<Request> request);
+  void ReadOnWorker(std::unique_ptr<Request> request);
   Result<> ReadBlocking(Request& request) const;
   void CacheFile(const Request& request);
   void CloseStaleFiles();
@@ -37,6 +41,7 @@ class FileReader {
   std::filesystem::path directory_;
   absl::flat_hash_map<std::string, OpenFile> open_files_;
   uint64_t invalidation_count_ = 0;
+  std::deque<std::unique_ptr<Request>> queued_requests_;  // The first is posted or running.
   std::unique_ptr<Timer> close_timer_;
   Lifetime lifetime_;
   WorkerPool workers_;
