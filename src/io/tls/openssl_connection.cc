@@ -1,5 +1,7 @@
 #include "io/tls/openssl_connection.h"
 
+#include <mutex>
+
 #include "io/net/connection_wrapper.h"
 #include "io/tls/tls_input_limits.h"
 #include "io/tls/tls_record_writer.h"
@@ -22,6 +24,7 @@ class OpenSslConnection final : public ConnectionWrapper {
   }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
+    const std::scoped_lock lock(session_mutex_);
     size_t total_count = 0;
     const size_t max_received_length = GetMaxCiphertextPerRead(destinations);
     size_t received_length = 0;
@@ -48,7 +51,10 @@ class OpenSslConnection final : public ConnectionWrapper {
   }
 
   Result<size_t> Write(std::span<const ByteSpan> sources) override {
-    return writer_.Write(*inner(), sources, std::bind_front(&TlsSession::Encrypt, session_.get()));
+    return writer_.Write(*inner(), sources, [this](ByteSpan content, MutableByteSpan output) {
+      const std::scoped_lock lock(session_mutex_);
+      return session_->Encrypt(content, output);
+    });
   }
 
   void WaitReadable(Callback<> on_ready) override {
@@ -59,6 +65,7 @@ class OpenSslConnection final : public ConnectionWrapper {
  private:
   EventLoop& loop_;
   std::shared_ptr<TlsSession> session_;
+  std::mutex session_mutex_;  // A write on another thread holds it for one record at a time.
   PostHandshakeBudget message_budget_;
   TlsRecordWriter writer_;
   Result<> read_status_;

@@ -38,9 +38,9 @@ class TlsHandshake final : public PendingConnection {
 
     const auto session = std::exchange(session_, nullptr);
     auto options = session->ExportRecordOptions();
-    if (!options) return Complete(CreateOpenSslConnection(loop(), session, std::move(connection_)));
-    Complete(CreateThreadedConnection(threads_,
-                                      CreateTlsRecordConnection(loop(), std::move(connection_), std::move(*options))));
+    auto secured = options ? CreateTlsRecordConnection(loop(), std::move(connection_), std::move(*options))
+                           : CreateOpenSslConnection(loop(), session, std::move(connection_));
+    Complete(CreateThreadedConnection(threads_, std::move(secured)));
   }
 
   IoThreads& threads_;
