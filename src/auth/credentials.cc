@@ -14,7 +14,8 @@ Result<proto::Ticket> ParseTicket(const Result<std::string>& payload) {
   if (!payload) return ForwardError(payload);
   proto::Ticket ticket;
   if (!ticket.ParseFromString(*payload)) return MakeError(ErrorCode::kUnauthenticated, "the ticket is malformed");
-  ticket.DiscardUnknownFields();  // A node stores the ticket, where they would be taken for a LegacyTicket's.
+  // A node stores the ticket, where they would be taken for a LegacyTicket's. The call visits every field.
+  if (!proto::Ticket::GetReflection()->GetUnknownFields(ticket).empty()) ticket.DiscardUnknownFields();
   return ticket;
 }
 

@@ -1,3 +1,7 @@
+#include "io/disk/system_disk.h"
+
+#include <fstream>
+
 #include "base/hash.h"
 #include "io/test_runtime.h"
 
@@ -27,6 +31,25 @@ TEST_F(SystemDiskTest, ReadsRangeWithChecksumOnWorkerAndInline) {
     EXPECT_EQ(read.data.checksum, ComputeChecksum(expected));
   }
   EXPECT_EQ(Read("file", 1, text.size()).error().code, ErrorCode::kDataLoss);
+}
+
+// The directory is on tmpfs, which rejects RWF_NOWAIT.
+TEST_F(SystemDiskTest, TaskOfACompletionRunsBeforeTheNextCachedRead) {
+  std::filesystem::remove_all(directory_);
+  directory_ = std::filesystem::path("/dev/shm") / directory_.filename();
+  IoThreads threads(runtime().loop, /*inline_burst=*/1h);
+  const auto disk = OpenSystemDisk(runtime().loop, threads, directory_).value();
+  std::ofstream(directory_ / "file") << "ab";
+  ASSERT_TRUE(Await<DiskRead>([&](auto done) { disk->Read("file", 0, 2, done); }));  // Opens the file.
+  std::string events;
+  for (const uint64_t offset : {0, 1}) {
+    disk->Read("file", offset, 1, [&](const Result<DiskRead>& read) {
+      events += AsText(read.value().data.buffer.span());
+      runtime().loop.Post([&] { events += '.'; });
+    });
+  }
+  RunUntil([&] { return events.size() == 4; });
+  EXPECT_EQ(events, "a.b.");
 }
 
 TEST_F(SystemDiskTest, CachedDescriptorFollowsRenameAndRemove) {

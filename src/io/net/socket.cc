@@ -5,12 +5,6 @@
 #include <system_error>
 
 namespace stripecast {
-namespace {
-
-// Above the intervals at which servers write to each other, and below those of a viewer's reports and requests.
-constexpr Duration kMinDeferredInputGap = 700ms;
-
-}  // namespace
 
 Socket::Socket(SystemLoop& loop, int descriptor)
     : loop_(loop), read_wait_(loop.events_, descriptor, ev::READ), write_wait_(loop.events_, descriptor, ev::WRITE) {

@@ -10,6 +10,9 @@ namespace stripecast {
 // callback renews needs no system call. Not thread-safe.
 class Socket {
  public:
+  // Above the intervals at which servers write to each other, and below those of a viewer's reports and requests.
+  static constexpr Duration kMinDeferredInputGap = 700ms;
+
   // `loop` must outlive the socket.
   Socket(SystemLoop& loop, int descriptor);
   Socket(const Socket&) = delete;
@@ -32,6 +35,7 @@ class Socket {
   // Set if the peer needs a response, as in a TLS handshake, before it can show a credential.
   void set_has_handshake(bool has_handshake) { has_handshake_ = has_handshake; }
   [[nodiscard]] bool has_handshake() const { return has_handshake_; }
+  [[nodiscard]] bool is_deferred() const { return is_deferred_; }
   [[nodiscard]] int descriptor() const { return read_wait_.watcher.fd; }
 
  private:
