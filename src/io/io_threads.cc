@@ -37,7 +37,7 @@ void IoThreads::RecordIdleTime(TimePoint start_time, TimePoint end_time) {
   idle_surplus_ = std::max(idle_surplus_ - (start_time - idle_end_time_), -inline_burst_);
   idle_surplus_ = std::min(idle_surplus_ + (end_time - start_time), inline_burst_);
   idle_end_time_ = end_time;
-  if (idle_surplus_ == inline_burst_) is_offloading_ = false;
+  if (2 * idle_surplus_ >= inline_burst_) is_offloading_ = false;
 }
 
 bool IoThreads::TryRunInline(absl::FunctionRef<void()> work) {

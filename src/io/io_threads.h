@@ -53,7 +53,7 @@ class IoThreads {
   Duration inline_burst_;
   Duration idle_surplus_;  // Idle less busy time until idle_end_time_, within inline_burst_ of zero.
   TimePoint idle_end_time_;
-  // From the exhaustion of the surplus until it is full again. Deciding for each job would read most units on one core
+  // From the exhaustion of the surplus until half of it is back. Deciding for each job would read most units on one core
   // and encrypt them on another.
   bool is_offloading_ = false;
   Duration inline_time_{};

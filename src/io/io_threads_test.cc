@@ -46,16 +46,16 @@ TEST(IoThreadsTest, ForgetsALongPause) {
   IoThreads threads(loop, /*inline_burst=*/20ms);
   loop.now += 4s;
   EXPECT_FALSE(threads.TryRunInline([] {}));
-  loop.now += 40ms;
-  threads.RecordIdleTime(loop.now - 40ms, loop.now);
+  loop.now += 30ms;
+  threads.RecordIdleTime(loop.now - 30ms, loop.now);
   EXPECT_TRUE(threads.TryRunInline([] {}));
 }
 
-TEST(IoThreadsTest, OffloadsUntilTheLoopHasRegainedItsWholeBurst) {
+TEST(IoThreadsTest, OffloadsUntilTheLoopHasRegainedHalfOfItsBurst) {
   ManualClockLoop loop;
   IoThreads threads(loop, /*inline_burst=*/20ms);
   EXPECT_TRUE(threads.TryRunInline([&] { loop.now += 20ms; }));
-  for (int step = 0; step < 4; ++step) {
+  for (int step = 0; step < 2; ++step) {
     EXPECT_FALSE(threads.TryRunInline([] {})) << step;
     loop.now += 5ms;
     threads.RecordIdleTime(loop.now - 5ms, loop.now);
