@@ -11,6 +11,19 @@
 namespace stripecast {
 namespace {
 
+// Twice the 48 blocks that the VAES code handles at once.
+constexpr size_t kStepLength = 1536;
+
+// A unit is too long for the L2 cache, and the cipher's loop too long for the processor to load ahead of it. A prefetch
+// never faults, so it may pass the end of the content, where the next record usually begins.
+void PrefetchStep(const uint8_t* source) {
+  constexpr size_t kDistance = 4 * kStepLength;
+  constexpr size_t kCacheLineLength = 64;
+  const uintptr_t start = reinterpret_cast<uintptr_t>(source) + kDistance;
+  for (uintptr_t address = start; address < start + kStepLength; address += kCacheLineLength)
+    __builtin_prefetch(reinterpret_cast<const void*>(address), 0, 2);  // NOLINT(performance-no-int-to-ptr)
+}
+
 // The AES-GCM functions use only its function table, so threads may share it.
 IMB_MGR* GetManager() {
   static IMB_MGR* const kManager = [] {
@@ -71,7 +84,12 @@ size_t TlsRecordCipher::SealRecord(const TlsContent& content, MutableByteSpan ou
   const IMB_MGR* manager = GetManager();
   gcm_context_data context{};
   IMB_AES128_GCM_INIT(manager, key_.get(), &context, TakeNonce().data(), output.data(), kTlsHeaderLength);
-  IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, body.data(), content.bytes.data(), length);
+  for (size_t offset = 0; offset < length; offset += kStepLength) {
+    const uint8_t* const source = &content.bytes[offset];
+    if (length > kStepLength) PrefetchStep(source);
+    IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, &body[offset], source,
+                              std::min(kStepLength, length - offset));
+  }
   IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, &body[length], &type, 1);
   IMB_AES128_GCM_ENC_FINALIZE(manager, key_.get(), &context, &body[length + 1], kTlsTagLength);
   return length + kTlsRecordOverhead;
