@@ -3,8 +3,8 @@
 namespace stripecast {
 namespace {
 
-// Longer than the gateway and a node take to batch and sync a position that is not durable.
-constexpr Duration kSyncDelay = 600ms;
+// Longer than the gateway and a node take to read, batch and sync a position that is not durable.
+constexpr Duration kSyncDelay = 640ms;
 
 // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
 Duration GetMediaTime(const PlayerReport& report, const Rendition& rendition) {
