@@ -53,8 +53,8 @@ class IoThreads {
   Duration inline_burst_;
   Duration idle_surplus_;  // Idle less busy time until idle_end_time_, within inline_burst_ of zero.
   TimePoint idle_end_time_;
-  // From the exhaustion of the surplus until half of it is back. Deciding for each job would read most units on one core
-  // and encrypt them on another.
+  // From the exhaustion of the surplus until half of it is back. Deciding for each job would read most units on one
+  // core and encrypt them on another.
   bool is_offloading_ = false;
   Duration inline_time_{};
   JobQueue transfers_;

@@ -39,7 +39,8 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
     if (!request.is_needed_again) RemoveFromCache(cached->second);
     return 0;
   }
-  if (const ChecksummedBuffer* hot = MayUseCache(request) ? hot_pieces_.RequestPiece(replica.id, request.piece) : nullptr) {
+  if (const ChecksummedBuffer* hot =
+          MayUseCache(request) ? hot_pieces_.RequestPiece(replica.id, request.piece) : nullptr) {
     cache_hits_.Increment();
     // The disk's queue also holds the work that waits for the link, and so shows the node's load.
     return disk_scheduler_.Acquire(hot->buffer.size(), request.priority,

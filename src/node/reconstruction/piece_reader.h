@@ -46,7 +46,7 @@ class PieceReader {
   DiskScheduler& disk_scheduler_;
   size_t cache_capacity_;
   size_t cached_byte_count_ = 0;  // Of cache_entries_.
-  CacheEntries cache_entries_;  // Oldest first.
+  CacheEntries cache_entries_;    // Oldest first.
   std::map<CacheKey, CacheEntries::iterator> cache_index_;
   HotPieceCache hot_pieces_;
   prometheus::Gauge& cached_bytes_;
