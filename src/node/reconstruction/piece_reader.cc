@@ -3,20 +3,12 @@
 #include "erasure/piece_info.h"
 
 namespace stripecast {
-namespace {
-
-// A hit may evict the entry, which idle work must not take from a viewer.
-bool MayUseCache(const PieceReader::Request& request) {
-  return !request.is_file_only && request.priority.work_class != WorkClass::kIdle;
-}
-
-}  // namespace
 
 PieceReader::PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler)
     : loop_(context.runtime.loop),
       store_(store),
       disk_scheduler_(disk_scheduler),
-      cache_capacity_(size_t{context.options.cache_mib} << 20),
+      cache_capacity_(context.options.cache_mib * 0x1p20),
       cached_bytes_(GetGauge(context.runtime.metrics, "unit_cache_bytes", "The size of the unit cache.")),
       cache_hits_(GetCounter(context.runtime.metrics, "unit_cache_hits_total", "Reads served by the unit cache.")),
       read_failures_(GetCounter(context.runtime.metrics, "piece_read_failures_total",
@@ -32,19 +24,13 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
     return 0;
   }
 
+  // A hit may evict the entry, which idle work must not take from a viewer.
   const auto cached = cache_index_.find({replica.id, request.piece});
-  if (cached != cache_index_.end() && MayUseCache(request)) {
+  if (cached != cache_index_.end() && !request.is_file_only && request.priority.work_class != WorkClass::kIdle) {
     cache_hits_.Increment();
     PostResult(loop_, std::move(done), cached->second->second);
     if (!request.is_needed_again) RemoveFromCache(cached->second);
     return 0;
-  }
-  if (const ChecksummedBuffer* hot =
-          MayUseCache(request) ? hot_pieces_.RequestPiece(replica.id, request.piece) : nullptr) {
-    cache_hits_.Increment();
-    // The disk's queue also holds the work that waits for the link, and so shows the node's load.
-    return disk_scheduler_.Acquire(hot->buffer.size(), request.priority,
-                                   [data = *hot, done = std::move(done)]() mutable { done(std::move(data)); });
   }
   return disk_scheduler_.Read({.path = std::move(location->path),
                                .offset = location->offset,
@@ -69,9 +55,6 @@ Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result
                      FormatId(replica.id), read ? "checksum mismatch" : read.error().message);
   }
   if (request.is_needed_again && !read->was_cached) AddToCache({replica.id, request.piece}, read->data);
-  if (read->was_cached && MayUseCache(request))
-    hot_pieces_.OfferPiece(replica.id, request.piece, read->data, cache_capacity_ - cached_byte_count_);
-  UpdateCacheGauge();
   return std::move(read->data);
 }
 
@@ -87,20 +70,14 @@ Task<> PieceReader::ReadFromFormerHolders(Request request, Error local_error, Co
 void PieceReader::AddToCache(const CacheKey& key, const ChecksummedBuffer& data) {
   if (cache_index_.contains(key)) return;
   cache_index_[key] = cache_entries_.emplace(cache_entries_.end(), key, data);
-  cached_byte_count_ += data.buffer.size();
-  while (cached_byte_count_ > cache_capacity_) RemoveFromCache(cache_entries_.begin());
-  hot_pieces_.ShrinkTo(cache_capacity_ - cached_byte_count_);
+  cached_bytes_.Increment(static_cast<double>(data.buffer.size()));
+  while (cached_bytes_.Value() > cache_capacity_) RemoveFromCache(cache_entries_.begin());
 }
 
 void PieceReader::RemoveFromCache(CacheEntries::iterator entry) {
-  cached_byte_count_ -= entry->second.buffer.size();
+  cached_bytes_.Decrement(static_cast<double>(entry->second.buffer.size()));
   cache_index_.erase(entry->first);
   cache_entries_.erase(entry);
-  UpdateCacheGauge();
-}
-
-void PieceReader::UpdateCacheGauge() {
-  cached_bytes_.Set(static_cast<double>(cached_byte_count_ + hot_pieces_.byte_count()));
 }
 
 }  // namespace stripecast

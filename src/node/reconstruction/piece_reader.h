@@ -3,7 +3,6 @@
 #include <list>
 #include <map>
 
-#include "node/reconstruction/hot_piece_cache.h"
 #include "node/scheduling/disk_scheduler.h"
 #include "node/storage/replica_store.h"
 
@@ -13,8 +12,7 @@ namespace stripecast {
 // a node sends comes through here. Until a damaged piece is repaired, it is read from a former holder of the slot.
 //
 // A degraded stream needs a surviving unit twice: for a partial XOR, and a few seconds later to play it. The unit cache
-// holds it in between, unless the page cache had it anyway. The most requested pieces get the rest of its memory.
-// Not thread-safe.
+// holds it in between, unless the page cache had it anyway. Not thread-safe.
 class PieceReader {
  public:
   struct Request {
@@ -39,16 +37,13 @@ class PieceReader {
   Task<> ReadFromFormerHolders(Request request, Error local_error, Completion<ChecksummedBuffer> done);
   void AddToCache(const CacheKey& key, const ChecksummedBuffer& data);
   void RemoveFromCache(CacheEntries::iterator entry);
-  void UpdateCacheGauge();
 
   EventLoop& loop_;
   ReplicaStore& store_;
   DiskScheduler& disk_scheduler_;
-  size_t cache_capacity_;
-  size_t cached_byte_count_ = 0;  // Of cache_entries_.
-  CacheEntries cache_entries_;    // Oldest first.
+  double cache_capacity_;
+  CacheEntries cache_entries_;  // Oldest first.
   std::map<CacheKey, CacheEntries::iterator> cache_index_;
-  HotPieceCache hot_pieces_;
   prometheus::Gauge& cached_bytes_;
   prometheus::Counter& cache_hits_;
   prometheus::Counter& read_failures_;

@@ -40,10 +40,9 @@ DiskScheduler::OperationId DiskScheduler::Read(ReadRequest request, Completion<D
   });
 }
 
-DiskScheduler::OperationId DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
-  return Enqueue(priority, byte_count, [this, on_granted = std::move(on_granted)]() mutable {
-    loop_.Post(lifetime_.Bind(std::move(on_granted)));
-  });
+void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
+  Enqueue(priority, byte_count,
+          [this, on_granted = std::move(on_granted)]() mutable { loop_.Post(lifetime_.Bind(std::move(on_granted))); });
 }
 
 void DiskScheduler::SetPriority(OperationId id, const Priority& priority) {

@@ -29,8 +29,8 @@ class DiskScheduler {
   DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard, EgressScheduler& egress);
 
   OperationId Read(ReadRequest request, Completion<DiskRead> done);
-  // Runs `on_granted` when `byte_count` bytes, which the caller writes or has in memory, have their turn.
-  OperationId Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
+  // Runs `on_granted` when a write of `byte_count` bytes, which the caller performs itself, has its turn.
+  void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
   // Both ignore an operation that is not waiting.
   void SetPriority(OperationId id, const Priority& priority);
   void Cancel(OperationId id);
