@@ -9,12 +9,8 @@ namespace {
 
 constexpr size_t kMaxTransferThreadCount = 6;
 constexpr size_t kMaxHandshakeThreadCount = 2;
-// Waking a thread costs a good part of a job, so this many share one wakeup of the loop.
-constexpr size_t kBatchJobCount = 8;
-// A unit that one core has read costs another core twice as much to encrypt, so a second thread starts only when the
-// first has a backlog of several milliseconds.
-constexpr size_t kTransfersPerThread = 24;
-constexpr size_t kHandshakesPerThread = 4;
+// Waking a thread costs a good part of a job, so this many share one wakeup of a worker and one of the loop.
+constexpr size_t kBatchJobCount = 4;
 
 size_t CountCores() {
   cpu_set_t cores{};
@@ -29,8 +25,8 @@ IoThreads::IoThreads(EventLoop& loop, Duration inline_burst)
       inline_burst_(inline_burst),
       idle_surplus_(inline_burst),
       idle_end_time_(loop.Now()),
-      transfers_{.workers = WorkerPool(std::min(CountCores(), kMaxTransferThreadCount), kTransfersPerThread)},
-      handshakes_{.workers = WorkerPool(std::min(CountCores(), kMaxHandshakeThreadCount), kHandshakesPerThread)} {}
+      transfers_{.workers = WorkerPool(std::min(CountCores(), kMaxTransferThreadCount), kBatchJobCount)},
+      handshakes_{.workers = WorkerPool(std::min(CountCores(), kMaxHandshakeThreadCount), kBatchJobCount)} {}
 
 void IoThreads::RecordIdleTime(TimePoint start_time, TimePoint end_time) {
   // The lower bound forgives a pause of the process.

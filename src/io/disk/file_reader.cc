@@ -78,19 +78,23 @@ void FileReader::InvalidatePath(const std::string& path) {
 }
 
 void FileReader::RunQueuedRequest() {
-  std::unique_ptr<Request> request = std::move(queued_requests_.front());
-  const auto token = lifetime_.GetToken();
-  if (threads_.TryRunInline([&] { request->ReadCachedChunks(); })) {
-    FinishCachedRead(std::move(request));
-    if (token.expired()) return;
-  } else {
-    Request* const job = request.get();
-    threads_.Submit(
-        IoThreads::Queue::kTransfer, [job] { job->ReadCachedChunks(); },
-        lifetime_.Bind([this, request = std::move(request)]() mutable { FinishCachedRead(std::move(request)); }));
+  if (!threads_.TryRunInline([this] { queued_requests_.front()->ReadCachedChunks(); })) {
+    // A saturated loop may run only one of these tasks in each iteration, so none is left to wait for its own.
+    for (std::unique_ptr<Request>& request : std::exchange(queued_requests_, {})) ReadOnIoThread(std::move(request));
+    return;
   }
+  const auto token = lifetime_.GetToken();
+  FinishCachedRead(std::move(queued_requests_.front()));
+  if (token.expired()) return;
   queued_requests_.pop_front();
   if (!queued_requests_.empty()) loop_.Post(lifetime_.Bind([this] { RunQueuedRequest(); }));
+}
+
+void FileReader::ReadOnIoThread(std::unique_ptr<Request> request) {
+  Request* const job = request.get();
+  threads_.Submit(
+      IoThreads::Queue::kTransfer, [job] { job->ReadCachedChunks(); },
+      lifetime_.Bind([this, request = std::move(request)]() mutable { FinishCachedRead(std::move(request)); }));
 }
 
 void FileReader::FinishCachedRead(std::unique_ptr<Request> request) {

@@ -30,6 +30,7 @@ class FileReader {
   // Runs one request, and posts the next behind the tasks that its completion has posted. So a unit is sent before the
   // next read evicts it from the processor's cache, and no read evicts the code of a batch of messages.
   void RunQueuedRequest();
+  void ReadOnIoThread(std::unique_ptr<Request> request);
   void FinishCachedRead(std::unique_ptr<Request> request);
   void ReadOnWorker(std::unique_ptr<Request> request);
   Result<> ReadBlocking(Request& request) const;

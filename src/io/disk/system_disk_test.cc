@@ -1,6 +1,7 @@
 #include "io/disk/system_disk.h"
 
 #include <fstream>
+#include <thread>
 
 #include "base/hash.h"
 #include "io/test_runtime.h"
@@ -50,6 +51,28 @@ TEST_F(SystemDiskTest, TaskOfACompletionRunsBeforeTheNextCachedRead) {
   }
   RunUntil([&] { return events.size() == 4; });
   EXPECT_EQ(events, "a.b.");
+}
+
+TEST_F(SystemDiskTest, BusyLoopStartsAllQueuedReadsInOneTask) {
+  IoThreads threads(runtime().loop, /*inline_burst=*/0s);
+  const auto disk = OpenSystemDisk(runtime().loop, threads, directory_ / "busy").value();
+  std::ofstream(directory_ / "busy/file") << "a";
+  ASSERT_TRUE(Await<DiskRead>([&](auto done) { disk->Read("file", 0, 1, done); }));  // Opens the file.
+  constexpr int kReadCount = 32;
+  int finished_count = 0;
+  for (int index = 0; index < kReadCount; ++index)
+    disk->Read("file", 0, 1, [&](const Result<DiskRead>& read) { finished_count += read ? 1 : 0; });
+  // Each of these tasks takes longer than the loop lets a batch grow.
+  int iteration_count = 0;
+  std::function<void()> block_loop = [&] {
+    if (finished_count == kReadCount) return system_->Stop();
+    ++iteration_count;
+    std::this_thread::sleep_for(25ms);
+    runtime().loop.Post(block_loop);
+  };
+  runtime().loop.Post(block_loop);
+  system_->Run();
+  EXPECT_LT(iteration_count, kReadCount - 1);
 }
 
 TEST_F(SystemDiskTest, CachedDescriptorFollowsRenameAndRemove) {
