@@ -38,7 +38,7 @@ leaves units unfinished in the nodes, whose heaps grow too, so the overload sust
 
 A node reserves what its link sends in 0.5 s, at most 128 MiB. A load process reserves 2.8 s of media for each viewer, as a real
 viewer has its own memory; that took 25 s for 2.8 GB, which the ramp had been paying. `cluster up` reserves nothing, so that
-it starts at once.
+it starts at once. Nodes have since moved to jemalloc, with the same reserve ([server-cpu-time.md](server-cpu-time.md)).
 
 ## The rebuild window
 

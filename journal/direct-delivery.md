@@ -127,7 +127,7 @@ because admission already spaces the starts and a common skip keeps that spacing
 
 - nginx's CPU figure. [direct-capacity.md](direct-capacity.md) continues with `system_link_efficiency`.
 - A node cannot probe an HTTP client. If eight connections stall while it has no other viewer, it takes itself for partitioned for 3 s.
-- TLS 1.2 on the I/O threads, and `PathPacer` for long paths.
+- `PathPacer` for long paths.
 - A node is silent while it loads a manifest or defers a request, where a subscription gets notices. A loader's silence timeout must allow for that.
 - One node has kept 30,000 connections in the simulator. The limit of 200,000 has not been run.
 
