@@ -86,8 +86,8 @@ TLS 1.2 is now encrypted on the I/O threads too, and a ticket's unknown fields a
 | 0.3.0 | 3.77, 3.83, 3.86 | 0.629, 0.642, 0.625 | 0.59, 0.54, 0.62 | 0.34, 0.40, 0.38 | 0, 0, 0 |
 | New | 3.95, 3.79, 3.75 | 0.705, 0.688, 0.666 | 0.56, 0.70, 0.60 | 0.54, 0.46, **5.70** | 0, 0, **93** |
 
-All six runs fail a bound. I had expected 1.15 times. The group admits 6 to 12% more viewers, but each costs the same. Three things differ from the comparison above: the code before these changes already
-cost 2 to 4% more than 0.3.0, and its head-end twice as much; a node takes 1.95 cores here, so several threads share its units whatever the policy; and a unit costs 2,050 µs here against 1,500 at half the
+All six runs fail a bound. I had expected 1.15 times. The group carries 7 to 12% more, but each costs the same. Three things differ from the comparison above: the code before these changes already
+cost 2 to 4% more than 0.3.0, and its head-end twice as much; a node takes 1.95 cores here, so several threads share its units whatever the policy; and a unit costs 2,050 µs here against 1,700 at half the
 size, with 24 of 32 cores busy. That points to shared caches, memory or sibling threads, which I could not measure.
 
 In the run that stalled, the virtual cores waited 18 s for the host, against 1 to 5 s in the others, and no logs were kept. Reading the code found a defect that fits: each queued read had its own task, and a
