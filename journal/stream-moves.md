@@ -48,3 +48,17 @@ With two or three nodes dead, it still admits until they are suspected, 0.6 to 1
 
 ## Measurements
 
+Each row is one run with TLS and 450 viewers; the fault is at 15 s. The first eight had four cores each, and precede the fixes under "Wrong guesses".
+
+| Scenario | Players | Stalled viewers | Last stall's end | Passed |
+|---|---|---|---|---|
+| `lost_group_with_replicas.json` | Mixed; library; `http_tuned`; `http_default` | 0 in each | | Yes |
+| `unavailable_group_with_replicas.json` | Mixed; library; `http_default` | 0 in each | | Yes |
+| The same | `http_tuned` | 3 | 19.9 s | Yes |
+| `unavailable_group_with_replicas.json`, everything on two cores of a busy host | Mixed | 23 | 27.0 s | Yes |
+| `lost_group_with_replicas.json`, likewise | Mixed | 15 | 19.4 s | No: no fault excuses 12 of them. Stalls began at 8.7 s, before the fault, and timers were up to 0.56 s late |
+| The same with 150 viewers, and a partition of the group in place of its kill | Mixed | 17 | 25.4 s | Yes |
+
+A killed group's connections end at once, so its viewers move within their buffers. A silent one takes a library viewer 4 s to notice.
+
+`stripecast-simulate --moves` passes seeds 1 to 50. Without the viewer's position, 3 of 6 seeds fail; without the shard's fence, 2 of 6.

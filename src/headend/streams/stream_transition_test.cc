@@ -119,9 +119,16 @@ std::vector<Case> ListCases() {
       {"TakeoverForOtherReplicas", "ticket { link_id: 8 } is_paused: true",
        "renew { resume_epoch: 90 scope: REPLICAS }", replacement, "is_paused: true"},
 
+      {"ReconcileWithoutRevocation", "", "reconcile {}", Actions{}},
+      {"ReconcileRevokedStream", "is_revoked: true", "reconcile {}", Actions{kRevoke}},
+  };
+}
+
+std::vector<Case> ListMoveCases() {
+  return {
       {"Move", "is_paused: true", "move {}", Actions{kMove},
        "is_paused: true viewer_epoch: 90 viewer { move_origin { resume_epoch: 100 } }"},
-      {"MoveOfStoppedStream", stopped, "move {}", Actions{}},
+      {"MoveOfStoppedStream", "released_epoch: 100", "move {}", Actions{}},
       {"MoveWithoutReservation", "", "move {}", Actions{}, "", 0},
       {"MoveOfRevokedStream", "ticket { link_id: 66 }", "move {}", Actions{kRevoke}},
       {"RenewalFromUnavailableGroup", "ticket { group: 1 } sequence: 3",
@@ -131,10 +138,7 @@ std::vector<Case> ListCases() {
        "renew { resume_epoch: 90 position_us: 9 position_version { epoch: 100 sequence: 4 } }", Actions{kMove},
        "position_us: 7", 0},
       {"FencedRenewalFromUnavailableGroup", "ticket { group: 1 }", "renew { resume_epoch: 80 position_us: 9 }",
-       fail(kPermissionDenied), "", 0},
-
-      {"ReconcileWithoutRevocation", "", "reconcile {}", Actions{}},
-      {"ReconcileRevokedStream", "is_revoked: true", "reconcile {}", Actions{kRevoke}},
+       std::unexpected(kPermissionDenied), "", 0},
   };
 }
 
@@ -157,7 +161,9 @@ RevocationSet MakeRevocations() {
 
 TEST(StreamTransitionTest, DecidesEachCaseOfTheTable) {
   const RevocationSet revocations = MakeRevocations();
-  for (const Case& test_case : ListCases()) {
+  std::vector<Case> cases = ListCases();
+  for (Case& test_case : ListMoveCases()) cases.push_back(std::move(test_case));
+  for (const Case& test_case : cases) {
     SCOPED_TRACE(test_case.name);
     const Reservation reservation{.resume_epoch = test_case.reserved_epoch, .replica = {.id = ReplicaId{3}}};
     const Result<Transition> transition = DecideTransition(
