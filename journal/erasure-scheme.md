@@ -44,8 +44,14 @@ It does not follow from the units' CRCs, and depends on the layout, so it cannot
 | A file `.qsums` on each slot | The first plan. Uploads, repairs, resumed rebuilds, former holders and orphaned exports would each have needed a second path, and a repair two writes |
 | A trailer with Q's CRC, XOR a key that is derived from the stripe's unit checksums | Chosen. A CRC that is appended to its data cancels it, so the whole piece has the CRC of the key, which the manifest gives. No verifying code changed. No result is longer than the sum, so chains cut the trailer off without knowing of it |
 
-A Q that was computed wrongly has a valid trailer, and passes a periodic scrub. It cannot yield a wrong byte, because each unit is verified against the manifest.
-`verify` recomputes each Q through a chain. Periodic scrubs do not, because that would nearly double their reads and put them on the network.
+A Q that was computed wrongly has a valid trailer. It cannot yield a wrong byte, because each unit is verified against the manifest, but its stripe survives only one fault.
+`verify` recomputes each Q through a chain. At first periodic scrubs did not.
+
+| Option for periodic scrubs | Result |
+|---|---|
+| Always recompute | It reads 2.2 instead of 1.2 bytes for each byte of a 10+2 title, and sends each title over the network once a week |
+| A flag file for each checked replica | Every path that writes a Q would have to remove it |
+| Recompute unless the file's change time is that of the last complete check, which is kept in memory (chosen) | A Q can go wrong only when it is written, and the kernel records every write. A restart costs one more recomputation |
 
 ### Plans and chains
 

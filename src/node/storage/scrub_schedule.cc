@@ -41,7 +41,7 @@ Task<> ScrubSchedule::ScrubPeriodically() {
     }
     TimePoint store_time = context_.loop.Now() + period;
     for (const auto& [due_time, id] : due_scrubs) {
-      const auto scrubbed = co_await scrubber_.ScrubReplica(id, BackgroundClass::kIdle);
+      const auto scrubbed = co_await scrubber_.ScrubReplica(id, BackgroundClass::kIdle, ScrubDepth::kChangedQParities);
       if (!scrubbed) scrubber_.QueueVerification(id);  // Which is retried until it succeeds.
       if (context_.loop.Now() < store_time) continue;
       co_await StoreCursor(due_time - 1us);

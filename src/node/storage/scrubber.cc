@@ -135,17 +135,38 @@ Task<> Scrubber::RunVerification(ReplicaId id) {
   co_return {};
 }
 
+Task<std::optional<WallTime>> Scrubber::PlanQCheck(ReplicaHandle replica, ScrubDepth depth) {
+  if (depth == ScrubDepth::kChecksums || !replica->map.scheme.HasQParity()) co_return std::nullopt;
+  const std::string path = GetLayerFile(replica->key, 0).GetPath();
+  const auto status = co_await CallAsync<FileStatus>(&Disk::GetFileStatus, context_.node.disk, path);
+  const WallTime change_time = status.value_or(FileStatus()).change_time;
+  const auto checked = q_checked_change_times_.find(replica->id);
+  const bool is_checked = status && checked != q_checked_change_times_.end() && checked->second == change_time;
+  if (is_checked && depth == ScrubDepth::kChangedQParities) co_return std::nullopt;
+  co_return change_time;
+}
+
+void Scrubber::RecordQCheck(ReplicaId id, WallTime change_time) {
+  q_checked_change_times_[id] = change_time;
+  // Each replica has at least two files, so over half of the entries are then those of deleted replicas.
+  if (q_checked_change_times_.size() > context_.directory.file_sizes().size())
+    std::erase_if(q_checked_change_times_,
+                  [this](const auto& entry) { return !context_.store.HasReplica(entry.first); });
+}
+
 Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass priority, ScrubDepth depth) {
   const uint64_t start_sequence = last_sequence_;
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   const ReplicaKey key = (*replica)->key;
-  const auto scrub = std::make_shared<Scrub>(id, depth);
+  const auto scrub = std::make_shared<Scrub>(id);
   std::erase_if(scrubs_, std::mem_fn(&std::weak_ptr<Scrub>::expired));
   scrubs_.push_back(scrub);
   proto::ScrubResult& result = scrub->result;
   const auto manifest_checked = co_await ScrubManifest(key, result);
   if (!manifest_checked) co_return ForwardError(manifest_checked);
+  const auto q_change_time = co_await PlanQCheck(*replica, depth);
+  scrub->recomputes_q = q_change_time->has_value();
 
   Semaphore& read_limit = priority == BackgroundClass::kRebuild ? rebuild_read_limit_ : idle_read_limit_;
   TaskGroup checks;
@@ -168,6 +189,8 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
   const auto checked = co_await checks.WaitForResult();
   if (!checked) co_return ForwardError(checked);
   if (const auto valid = context_.store.CheckKey(key); !valid) co_return ForwardError(valid);
+  // A repair has changed the file again, so the next scrub checks its result.
+  if (scrub->recomputes_q && !scrub->has_unchecked_q) RecordQCheck(id, **q_change_time);
 
   if (result.damaged_piece_count() > 0) {
     spdlog::warn("replica {} had {} damaged pieces on slot {}; {} were repaired", FormatId(id),
@@ -202,10 +225,11 @@ Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClas
                             Scrub& scrub) {
   proto::ScrubResult& result = scrub.result;
   auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
-  if (bytes && piece.kind == PieceKind::kQParity && scrub.depth == ScrubDepth::kQParities) {
+  if (bytes && piece.kind == PieceKind::kQParity && scrub.recomputes_q) {
     // An input that is unavailable or damaged is reported by the scrub of its own slot.
     const std::vector<PieceId> pieces{piece};
     const auto expected = co_await context_.background_io.ReconstructPieces(replica, pieces, {priority});
+    scrub.has_unchecked_q |= !expected;
     if (expected && !std::ranges::equal(expected->span(), bytes->span()))
       bytes = MakeError(ErrorCode::kDataLoss, "the Q of stripe {} is not the sum of its units", piece.index);
   }

@@ -13,6 +13,8 @@ enum class ScrubDepth : uint8_t {
   kChecksums,
   // Also recomputes each Q from the other slots, since a Q that was computed wrongly has a valid trailer.
   kQParities,
+  // Like kQParities, unless this process has recomputed every Q of the replica since its file last changed.
+  kChangedQParities,
 };
 
 // Finds the damaged pieces of this slot and passes them to a Repairer.
@@ -49,7 +51,8 @@ class Scrubber {
  private:
   struct Scrub {
     ReplicaId id;
-    ScrubDepth depth;
+    bool recomputes_q = false;
+    bool has_unchecked_q = false;  // Its inputs were unavailable.
     proto::ScrubResult result;
     // Found by any read since the scrub began. Their repair may precede the scrub's own read.
     std::set<PieceId> damaged_pieces;
@@ -61,6 +64,9 @@ class Scrubber {
   Task<> StoreSuspicion(bool is_suspect);
   void ClearSuspicionIfVerified();
   Task<> RunVerification(ReplicaId id);
+  // Returns the change time of the file with the replica's Qs, or nullopt if `depth` does not recompute them.
+  Task<std::optional<WallTime>> PlanQCheck(ReplicaHandle replica, ScrubDepth depth);
+  void RecordQCheck(ReplicaId id, WallTime change_time);
   Task<> ScrubManifest(ReplicaKey key, proto::ScrubResult& result);
   Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit, Scrub& scrub);
 
@@ -72,7 +78,8 @@ class Scrubber {
   uint64_t last_sequence_ = 0;
   std::set<ReplicaId> queued_replicas_;  // Each has one RunVerification task.
   std::vector<std::weak_ptr<Scrub>> scrubs_;
-  std::optional<bool> is_disk_suspect_;  // Absent until it is loaded.
+  std::map<ReplicaId, WallTime> q_checked_change_times_;  // See PlanQCheck.
+  std::optional<bool> is_disk_suspect_;                   // Absent until it is loaded.
   std::deque<TimePoint> damage_times_;
   TimePoint verification_start_time_;
   Semaphore suspicion_lock_;

@@ -12,6 +12,7 @@ from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import run_program
 from tests.support.stored_files import destroy_node, flip_byte, list_replica_files, wait_for_full_redundancy
+from tests.support.stream_records import sum_metric
 
 
 def wait_for_tolerance(cluster: LocalCluster, fault_count: int) -> None:
@@ -75,17 +76,40 @@ def test_rebuild_and_scrub_do_without_corrupt_survivors(start_cluster: StartClus
     assert cluster.get_status()["damaged_titles"] == []
 
 
-def test_verify_repairs_a_wrong_q_with_a_valid_checksum(start_cluster: StartCluster, make_film: MakeFilm) -> None:
-    cluster = start_cluster(group_size=7, parity_count=2, spares=0, gateways=0)
-    cluster.run("ingest", make_film(2), "--title", "one-unit")
+def falsify_q(cluster: LocalCluster) -> tuple[Path, bytes]:
+    """Changes the Q of the only unit, but not its checksum. Returns its file and the former content."""
     paths = [path for node in cluster.get_status()["nodes"] for path in list_replica_files(node, "*.layer0")]
     q_path = max(paths, key=lambda path: path.stat().st_size)  # Only Q has a trailer.
     expected_q = q_path.read_bytes()
     crc_polynomial = 0xC96C5795D7870F42 << 1 | 1  # Adding it leaves a CRC-64/XZ unchanged.
-    q_path.write_bytes((int.from_bytes(expected_q, "little") ^ crc_polynomial).to_bytes(len(expected_q), "little"))
+    with q_path.open("r+b") as file:  # A scrub must not see a truncated file.
+        file.write((int.from_bytes(expected_q[:9], "little") ^ crc_polynomial).to_bytes(9, "little"))
+    return q_path, expected_q
+
+
+def test_verify_repairs_a_wrong_q_with_a_valid_checksum(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=7, parity_count=2, spares=0, gateways=0)
+    cluster.run("ingest", make_film(2), "--title", "one-unit")
+    q_path, expected_q = falsify_q(cluster)
     [report] = cluster.run_json("verify")
     assert (report["damaged_piece_count"], report["repaired_piece_count"]) == (1, 1)
     assert q_path.read_bytes() == expected_q
+
+
+def test_periodic_scrubs_recompute_q_once_after_each_change(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"node.scrub_interval_s": 1}, group_size=7, parity_count=2, spares=0, gateways=0)
+    cluster.run("ingest", make_film(2), "--title", "one-unit")
+
+    def has_scrubs_without_chain() -> bool:
+        """Waits for three scrubs of the unit, P and Q."""
+        chain_count = sum_metric(cluster, "nodes", "reconstructions_total")
+        limit = sum_metric(cluster, "nodes", "scrubbed_bytes_total") + 9 * make_film(2).stat().st_size
+        wait_until(lambda: sum_metric(cluster, "nodes", "scrubbed_bytes_total") > limit, "the nodes have scrubbed")
+        return 0 < chain_count == sum_metric(cluster, "nodes", "reconstructions_total")
+
+    wait_until(has_scrubs_without_chain, "the checked Q is not recomputed")
+    q_path, expected_q = falsify_q(cluster)
+    wait_until(lambda: q_path.read_bytes() == expected_q, "a scrub has repaired Q")
 
 
 def test_failed_node_is_replaced_during_the_maintenance_of_another(
