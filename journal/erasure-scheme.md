@@ -96,5 +96,17 @@ MinIO as 10+2, on twelve links of 50 Mbit/s with two servers killed, played with
 
 - A restarted node answered no read until it had copied from all peers but one. That condition was written as `count + 2 >= slots_size()`, and had escaped the search for single-parity assumptions.
 - The catalog refused a title whose parity exceeded its data, which is true of any title of one unit with P and Q.
-- A wrong coefficient fails 20 of 100 seeds. A position quorum of two fails 2 of 300, and only through rebuilds that never end. Write quorums of one and two with unchanged reads failed none of 300: writes go to more nodes
-  than their quorum, and reports rotate, so random faults rarely hide a record. `QuorumPolicyTest` pins the numbers.
+- A wrong coefficient fails 20 of 100 seeds.
+- One seed hedged a unit three times, with its holder cut off and P's slot pausing. The simulator's limit of two stood for a false alarm and one failed sender, so it is now one more than the parities.
+
+### A quorum that is too small
+
+The mutation is a position write quorum of two in a group with two parities. Writes go to more nodes than their quorum, and reports rotate, so random faults rarely hide a record.
+
+| The simulator | Failing seeds |
+|---|---|
+| Random faults only | 2 of 300, both through rebuilds that never end. The mutation's expected promise had been widened to accept that, which hid that no seed checked the quorum itself |
+| An admission on the fewest nodes that suffice, a power loss, and a resume while the first two stay dead for 15 s | 0 of 300. I expected a lost record. But the catch-up rule is derived from the write quorum, so the nodes waited for the dead ones, and then answered correctly |
+| The same, but they stay dead until the resume has succeeded (chosen) | 12 of 60, all for the promise `Position` |
+
+So a smaller write quorum costs availability, not correctness. `QuorumPolicyTest` also pins the numbers.

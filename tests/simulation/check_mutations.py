@@ -157,10 +157,9 @@ MUTATIONS = [
         r"get_q_coefficient\(lost\.unit\) \^ own_multiple",
         "get_q_coefficient(lost.unit)",
     ),
-    # Two new holders then cannot conclude that their peers have every record, and never finish their rebuilds.
     Mutation(
         "a position quorum that two faults can exhaust",
-        "Position|Rebuild",
+        "Position",
         "src/erasure/quorum_policy.h",
         r"return (?=std::min\(GetMarkerWriteQuorum\(\) \+ 1)",
         "return scheme_.HasQParity() ? 2 : ",

@@ -11,17 +11,15 @@ constexpr Duration kMaxBufferedDuration = 6s + 50ms;  // With tolerance for cloc
 constexpr Duration kMaxWaitTime = 8s;
 constexpr Duration kMinExclusionInterval = 8s;
 constexpr Duration kMaxTimeInFlight = 5s;
-// For one unit: a false alarm, and then the failure of the remaining sender.
-constexpr int kMaxHedgeCount = 2;
 
 }  // namespace
 
 PlaybackChecker::PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
-                                 uint32_t group_size, std::function<bool()> is_in_outage,
+                                 ErasureScheme scheme, std::function<bool()> is_in_outage,
                                  std::function<Duration(SlotIndex)> get_healthy_duration)
     : loop_(loop),
       title_(title),
-      group_size_(group_size),
+      scheme_(scheme),
       is_in_outage_(std::move(is_in_outage)),
       get_healthy_duration_(std::move(get_healthy_duration)),
       progress_timer_(loop.CreateTimer([this] { CheckProgress(); })) {
@@ -87,7 +85,9 @@ void PlaybackChecker::OnUnitHedged(UnitIndex unit, SlotIndex late_slot) {
   hedges.last_time = loop_.Now();
   if (MayStall()) return;
   ++hedges.count;
-  CheckInvariant(hedges.count <= kMaxHedgeCount, "One sender: unit {} is hedged {} times", unit, hedges.count);
+  // A false alarm, and then one for each sender that may fail.
+  CheckInvariant(std::cmp_less_equal(hedges.count, 1 + scheme_.parity_count()),
+                 "One sender: unit {} is hedged {} times", unit, hedges.count);
 }
 
 void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
@@ -115,7 +115,7 @@ void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
 
 void PlaybackChecker::OnMoved(GroupIndex group) {
   spdlog::info("moved to group {}", group);
-  if (move_handler_) group_size_ = move_handler_(group);
+  if (move_handler_) scheme_ = move_handler_(group);
   hedges_.clear();
   exclusion_times_.clear();
   schedule_change_time_ = loop_.Now();
@@ -153,7 +153,7 @@ Duration PlaybackChecker::GetBufferedDuration(UnitIndex unit) const {
 }
 
 bool PlaybackChecker::MayHaveMissedPause() const {
-  for (SlotIndex slot = 0; pause_time_ && slot < group_size_; ++slot) {
+  for (SlotIndex slot = 0; pause_time_ && slot < scheme_.group_size(); ++slot) {
     if (get_healthy_duration_(slot) < loop_.Now() - *pause_time_ + kMaxTimeInFlight) return true;
   }
   return false;

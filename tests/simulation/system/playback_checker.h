@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/viewer/viewer.h"
+#include "erasure/erasure_scheme.h"
 #include "tests/simulation/system/synthetic_title.h"
 
 namespace stripecast {
@@ -14,7 +15,7 @@ class PlaybackChecker final : public ViewerObserver {
  public:
   // `is_in_outage` returns whether the stream's faults exceed those under which it is promised to play.
   // `get_healthy_duration` returns the time since the end of the last fault of a slot's holder.
-  PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit, uint32_t group_size,
+  PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit, ErasureScheme scheme,
                   std::function<bool()> is_in_outage, std::function<Duration(SlotIndex)> get_healthy_duration);
 
   void RecordSeek(UnitIndex unit);
@@ -22,8 +23,8 @@ class PlaybackChecker final : public ViewerObserver {
   // A resume of the stream was requested, so this viewer may be fenced from now on.
   void ExpectFencing() { is_fencing_expected_ = true; }
 
-  // `handler` returns the size of the group to which the stream has moved.
-  void SetMoveHandler(std::function<uint32_t(GroupIndex)> handler) { move_handler_ = std::move(handler); }
+  // `handler` returns the scheme of the group to which the stream has moved.
+  void SetMoveHandler(std::function<ErasureScheme(GroupIndex)> handler) { move_handler_ = std::move(handler); }
 
   [[nodiscard]] bool is_fencing_expected() const { return is_fencing_expected_; }
   [[nodiscard]] const std::set<UnitIndex>& resume_units() const { return resume_units_; }
@@ -59,10 +60,10 @@ class PlaybackChecker final : public ViewerObserver {
 
   EventLoop& loop_;
   const SyntheticTitle& title_;
-  uint32_t group_size_;
+  ErasureScheme scheme_;
   std::function<bool()> is_in_outage_;
   std::function<Duration(SlotIndex)> get_healthy_duration_;
-  std::function<uint32_t(GroupIndex)> move_handler_;
+  std::function<ErasureScheme(GroupIndex)> move_handler_;
   TimePoint start_time_ = loop_.Now();
   UnitIndex position_ = 0;
   std::optional<TimePoint> play_time_;  // When the unit at position_ started to play, plus its finished pauses.

@@ -9,6 +9,7 @@
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/move_faults.h"
+#include "tests/simulation/system/quorum_check.h"
 #include "tests/simulation/system/rollback_simulation.h"
 #include "tests/simulation/system/shard_simulation.h"
 #include "tests/simulation/system/simulation_log.h"
@@ -78,10 +79,9 @@ void RunPhases(SimulatedWorld& world, int viewer_count) {
   FinishViewers(world, viewers);
   CheckReplacedNodesAreFenced(cluster, world.random().DrawElement(library.saved_titles())->name);
 
-  for (GroupIndex group = 0; group < cluster.group_count(); ++group) {
-    WaitForIdleGroup(cluster, group);
-    cluster.KillTolerableHolders(group);
-  }
+  for (GroupIndex group = 0; group < cluster.group_count(); ++group) WaitForIdleGroup(cluster, group);
+  CheckAcknowledgedPositionSurvives(cluster, *world.random().DrawElement(library.saved_titles()));
+  for (GroupIndex group = 0; group < cluster.group_count(); ++group) cluster.KillTolerableHolders(group);
   library.CheckDurability();
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "auth/credentials.h"
+#include "protocol/group_config.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/server_faults.h"
 
@@ -89,11 +90,11 @@ void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<Unit
                  fmt::join(allowed_units, ", "));
   grant_ = grant;
   playback_.checker = std::make_unique<PlaybackChecker>(
-      process_.loop(), *title_, unit, grant.group.slots_size(), [this] { return IsInOutage(); },
+      process_.loop(), *title_, unit, GetErasureScheme(grant.group), [this] { return IsInOutage(); },
       std::bind_front(&ViewerWorkload::GetHealthyDuration, this));
   playback_.checker->SetMoveHandler([this, checker = playback_.checker.get()](GroupIndex group) {
     if (checker == playback_.checker.get()) return HandleMove(group);
-    return static_cast<uint32_t>(grant_.group.slots_size());
+    return GetErasureScheme(grant_.group);
   });
   playback_.viewer = Viewer::Start(process_.runtime(), grant, std::bind_front(&ViewerWorkload::RenewGrant, this), {},
                                    *playback_.checker);
@@ -121,10 +122,10 @@ void ViewerWorkload::RenewGrant(const GrantRequest& request, Completion<StreamGr
           });
 }
 
-uint32_t ViewerWorkload::HandleMove(GroupIndex group) {
+ErasureScheme ViewerWorkload::HandleMove(GroupIndex group) {
   if (IsInOutage()) refill_time_ = process_.loop().Now() + kMaxRefillTime;
   grant_.group = cluster_.GetGroupConfig(group);
-  return grant_.group.slots_size();
+  return GetErasureScheme(grant_.group);
 }
 
 void ViewerWorkload::CheckMoveTime(Duration wait_time) {

@@ -32,7 +32,7 @@ class ViewerWorkload {
   void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
   void StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units);
   void RenewGrant(const GrantRequest& request, Completion<StreamGrant> done);
-  uint32_t HandleMove(GroupIndex group);
+  ErasureScheme HandleMove(GroupIndex group);
   // `wait_time` is how long the viewer has needed a group that is down.
   void CheckMoveTime(Duration wait_time);
   void CheckFencing(Playback previous);
