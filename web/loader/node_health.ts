@@ -11,7 +11,7 @@ const MAX_UNITS_WITHOUT_NODES = 6;
  */
 export class NodeHealth {
   /** By server. `failureCount` counts suspicions and failed probes since the node last completed a unit. */
-  private readonly nodes = new Map<string, { failureCount: number; probeMs: number | null }>();
+  private readonly nodes = new Map<string, { failureCount: number; probeMs: number | null; failureMs?: number }>();
   private unitCountWithoutNodes = 0;
 
   isSuspected(server: string): boolean {
@@ -51,15 +51,19 @@ export class NodeHealth {
     this.unitCountWithoutNodes = 0;
   }
 
-  /** `server` is null for a gateway. */
-  recordCompletedUnit(server: string | null): void {
+  /**
+   * `server` is null for a gateway. A unit that was requested before the node's last failure does not clear it: a
+   * rebuilding node can have the audio track and lack the video track.
+   */
+  recordCompletedUnit(server: string | null, requestMs: number): void {
     if (server === null) ++this.unitCountWithoutNodes;
-    else this.nodes.set(server, { failureCount: 0, probeMs: null });
+    else if (requestMs > (this.nodes.get(server)?.failureMs ?? -Infinity))
+      this.nodes.set(server, { failureCount: 0, probeMs: null });
   }
 
   private recordFailure(server: string, nowMs: number): void {
     const count = this.nodes.get(server)?.failureCount ?? 0;
     const delayMs = count === 0 ? 0 : Math.min(MIN_PROBE_INTERVAL_MS * 2 ** (count - 1), MAX_PROBE_INTERVAL_MS);
-    this.nodes.set(server, { failureCount: count + 1, probeMs: nowMs + delayMs });
+    this.nodes.set(server, { failureCount: count + 1, probeMs: nowMs + delayMs, failureMs: nowMs });
   }
 }

@@ -53,6 +53,7 @@ export class TrackClient {
     for (const units of parts) {
       const path = `${this.directory}${String(units[0])}-${String(units[units.length - 1])}.m4s`;
       const isStart = deadlineMs === null && chunks.length === 0;
+      const requestMs = performance.now();
       const result = await this.gateways.fetchFile(path, {
         deadlineMs,
         expectedLength: segment.expectedLength - total.loadedBytes,
@@ -66,7 +67,10 @@ export class TrackClient {
       total = addProgress(result);
       this.gateways.downlink.recordTransfer(result.loadedBytes, result.transferMs);
       if (!this.getNodes()) continue;
-      this.health.recordCompletedUnit(result.lastSource.role === "gateway" ? null : result.lastSource.server);
+      this.health.recordCompletedUnit(
+        result.lastSource.role === "gateway" ? null : result.lastSource.server,
+        requestMs,
+      );
       // The stream may have moved from a group that no longer answers.
       if (result.lastSource.role === "gateway") this.refreshMap();
       if (this.health.isEveryNodeUnreachable()) this.gateways.convertPlayback();

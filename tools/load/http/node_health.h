@@ -35,9 +35,9 @@ class NodeHealth {
     is_answered ? node.probe_time.reset() : RecordFailure(node, now);
   }
   void RecordNodeResponse() { unit_count_without_nodes_ = 0; }
-  void RecordCompletedUnit(const ServerHandle& server) {
+  void RecordCompletedUnit(const ServerHandle& server, TimePoint request_time) {
     if (server->is_gateway) ++unit_count_without_nodes_;
-    if (!server->is_gateway) nodes_[server.get()] = {};
+    if (!server->is_gateway && request_time > nodes_[server.get()].failure_time) nodes_[server.get()] = {};
   }
 
  private:
@@ -48,10 +48,12 @@ class NodeHealth {
   struct Node {
     uint32_t failure_count = 0;
     std::optional<TimePoint> probe_time;
+    TimePoint failure_time = TimePoint::min();
   };
 
   static void RecordFailure(Node& node, TimePoint now) {
     const uint32_t count = node.failure_count++;
+    node.failure_time = now;
     node.probe_time = now + (count == 0 ? 0s : kMinProbeInterval * (1 << std::min(count - 1, kMaxDoublingCount)));
   }
 

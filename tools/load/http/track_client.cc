@@ -110,7 +110,7 @@ void TrackClient::RecordCompletion(const Transfer& transfer) {
   last_length_ = transfer.byte_count();
   gateways_.downlink().RecordTransfer(transfer.byte_count(), transfer.GetTransferTime());
   if (!UsesNodes() || last_length_ == 0) return;
-  nodes_.health.RecordCompletedUnit(transfer.last_source().server);
+  nodes_.health.RecordCompletedUnit(transfer.last_source().server, transfer.start_time());
   if (transfer.last_source().server->is_gateway && loop_.Now() >= map_expiry_time_) FetchMap();
   if (nodes_.health.IsEveryNodeUnreachable()) gateways_.ConvertPlayback();
 }

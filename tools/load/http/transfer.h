@@ -27,6 +27,7 @@ class Transfer final : public Download {
   Transfer(FetchContext context, TransferRequest request, DownloadSink sink, Completion<DownloadSummary> done);
 
   [[nodiscard]] uint64_t byte_count() const { return summary_.byte_count; }
+  [[nodiscard]] TimePoint start_time() const { return start_time_; }
   [[nodiscard]] Duration latency() const { return latency_; }
   // For which the bytes were under way.
   [[nodiscard]] Duration GetTransferTime() const;
@@ -49,6 +50,7 @@ class Transfer final : public Download {
   std::map<uint32_t, std::unique_ptr<HttpExchange>> exchanges_;  // By attempt number.
   uint32_t attempt_count_ = 0;
   std::optional<Attempt> sender_;
+  TimePoint start_time_ = loop_.Now();
   TimePoint last_byte_time_;
   Duration latency_{};
   // Of all reads but the first of each sender, whose start is not observable.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { NodeHealth } from "../dist/node_health.js";
 import { findSegment, listNodeChoices } from "../dist/segment_map.js";
-import { canSurviveFailover, decideUrgency } from "../dist/startup_policy.js";
+import { canSurviveFailover, decideUrgency, isStalledAt } from "../dist/startup_policy.js";
 import { TransferPolicy } from "../dist/transfer_policy.js";
 
 const HOLDER = { server: "holder", role: "holder" };
@@ -89,6 +89,17 @@ test("an alternate's 503 and a node's 4xx are not held against it", () => {
   }
 });
 
+test("a server that has answered 503 is asked again when the next is silent, and delays no other", () => {
+  const otherGateway = { server: "other-gateway", role: "gateway" };
+  const { policy, first, startNext } = createPolicy({}, [ALTERNATE, GATEWAY, otherGateway]);
+  policy.recordFailure(first, "unavailable", 10);
+  assert.deepEqual(startNext(), { source: GATEWAY, startMs: 10 });
+  const repetition = startNext();
+  assert.deepEqual(repetition, { source: ALTERNATE, startMs: 760 });
+  policy.recordFailure(repetition, "unavailable", 770);
+  assert.deepEqual(startNext(), { source: otherGateway, startMs: 770 });
+});
+
 test("a silent server keeps its oldest attempt and its newest", () => {
   const { policy, first, startNext } = createPolicy({}, [GATEWAY]);
   const second = startNext();
@@ -113,9 +124,18 @@ test("a suspected node is probed at once, then ever less often, and returns when
   assert.ok(!health.isSuspected("node"));
 });
 
+test("only a unit that was requested after a node's failure ends its suspicion", () => {
+  const health = new NodeHealth();
+  health.suspectNode("node", 100);
+  health.recordCompletedUnit("node", 50);
+  assert.ok(health.isSuspected("node"));
+  health.recordCompletedUnit("node", 150);
+  assert.ok(!health.isSuspected("node"));
+});
+
 test("nodes count as unreachable after six units without any answer of theirs", () => {
   const health = new NodeHealth();
-  const completeUnits = (count) => Array.from({ length: count }, () => health.recordCompletedUnit(null));
+  const completeUnits = (count) => Array.from({ length: count }, () => health.recordCompletedUnit(null, 0));
   completeUnits(5);
   health.recordNodeResponse();
   completeUnits(5);
@@ -178,4 +198,14 @@ test("a segment that replaces the buffer at the playhead is withheld until the n
 test("a running failover needs no time to detect its fault", () => {
   assert.ok(canSurviveFailover(500, 1900) && !canSurviveFailover(501, 1900));
   assert.ok(canSurviveFailover(1250, 1900, true) && !canSurviveFailover(1251, 1900, true));
+});
+
+test("a segment has caused a stall only if the playhead has reached it", () => {
+  const isStalled = (seconds, isWaiting = false) =>
+    isStalledAt({ startSeconds: 100, endSeconds: 102 }, { seconds, rate: 1, isWaiting });
+  assert.deepEqual(
+    [99.5, 99.97, 101, 102].map((seconds) => isStalled(seconds)),
+    [false, true, true, false],
+  );
+  assert.ok(!isStalled(100, true));
 });
