@@ -2,14 +2,7 @@ import type { GatewayClient } from "./gateway_client.js";
 import { createAbortError } from "./http_error.js";
 import { NodeHealth } from "./node_health.js";
 import { findSegment, getSegment, type Segment, type SegmentMap } from "./segment_map.js";
-import {
-  canSurviveFailover,
-  decideUrgency,
-  isStalledAt,
-  MAX_WITHHOLDING_MS,
-  type Playhead,
-  reviseLead,
-} from "./startup_policy.js";
+import { canSurviveFailover, decideUrgency, MAX_WITHHOLDING_MS, type Playhead, reviseLead } from "./startup_policy.js";
 import { TrackClient } from "./track_client.js";
 import { joinChunks, type Progress } from "./transfer.js";
 
@@ -147,15 +140,10 @@ export class FileLoader {
     this.downloads.add(download);
     const data = await download.awaitResult(signal).finally(() => this.downloads.delete(download));
     onProgress({ ...download.progress, totalBytes: data.byteLength });
-    const playhead = this.getPlayhead();
     if (urgency.playableMs !== undefined) {
       const delayMs = track.earliestStartMs - performance.now();
       if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
-      await this.withholdFirstSegment(download, urgency.playableMs, download.progress.latencyMs, signal);
-    } else if (urgency.leadMs !== null && isStalledAt(segment, playhead)) {
-      // What has delayed this segment may delay the next one by any time.
-      const playableMs = (1000 * (segment.endSeconds - playhead.seconds)) / (playhead.rate || 1);
-      await this.withholdFirstSegment(download, playableMs, Infinity, signal);
+      await this.withholdFirstSegment(download, urgency.playableMs, signal);
     }
     if (signal.aborted) throw createAbortError();
     return data;
@@ -171,23 +159,15 @@ export class FileLoader {
     return undefined;
   }
 
-  /**
-   * A library starts to play with one segment, also after a stall. So this loads the second until it would survive a
-   * failover. `latencyMs` is the expected wait for its first byte.
-   */
-  private async withholdFirstSegment(
-    first: SegmentDownload,
-    playableMs: number,
-    latencyMs: number,
-    signal: AbortSignal,
-  ): Promise<void> {
+  /** A library starts to play with one segment. So this loads the second until it would survive a failover. */
+  private async withholdFirstSegment(first: SegmentDownload, playableMs: number, signal: AbortSignal): Promise<void> {
     const second = getSegment(first.track.map, first.segment.index + 1);
     if (second === null || signal.aborted) return;
-    const getTransferMs = (loadedBytes: number): number =>
-      (second.expectedLength - loadedBytes) / this.gateways.downlink.getBytesPerMs();
-    const predictMs = (loadedBytes: number): number => getTransferMs(loadedBytes) + (loadedBytes === 0 ? latencyMs : 0);
+    const predictMs = (loadedBytes: number): number =>
+      (second.expectedLength - loadedBytes) / this.gateways.downlink.getBytesPerMs() +
+      (loadedBytes === 0 ? first.progress.latencyMs : 0);
     // If the downlink is too slow for this rendition, the library must be free to choose another.
-    const isSustainable = getTransferMs(0) < 1000 * (second.endSeconds - second.startSeconds);
+    const isSustainable = predictMs(0) - first.progress.latencyMs < 1000 * (second.endSeconds - second.startSeconds);
     if (!isSustainable || canSurviveFailover(predictMs(0), playableMs)) return;
     const prefetch = new SegmentDownload(first.track, second, performance.now() + playableMs);
     this.prefetches.set(first.track.map.kind, prefetch);

@@ -4,8 +4,6 @@ import { FAILOVER_SLACK_MS, SILENCE_TIMEOUT_MS } from "./transfer_policy.js";
 export const MAX_WITHHOLDING_MS = 4000;
 /** The segments of video and audio begin within this time of each other. */
 const ALIGNMENT_SECONDS = 0.25;
-/** A stalled playhead can be at the last frame of the previous segment. */
-const STALL_TOLERANCE_SECONDS = 0.05;
 const MAX_SEGMENT_SECONDS = 12;
 /** Nodes treat any shorter time to a deadline as this one. */
 const MIN_NODE_LEAD_SECONDS = 3;
@@ -48,12 +46,6 @@ export function decideUrgency(segment: TimeSpan, playhead: Playhead, previousEnd
   if (Math.abs(segment.startSeconds - (previousEndSeconds ?? Infinity)) < ALIGNMENT_SECONDS)
     return { leadMs: toMs(Math.min(leadSeconds, MIN_NODE_LEAD_SECONDS)) };
   return { leadMs: null, playableMs: toMs(segment.endSeconds - segment.startSeconds) };
-}
-
-/** Returns whether the playhead has reached `segment` before its data. */
-export function isStalledAt(segment: TimeSpan, playhead: Playhead): boolean {
-  const leadSeconds = segment.startSeconds - playhead.seconds;
-  return !playhead.isWaiting && leadSeconds <= STALL_TOLERANCE_SECONDS && playhead.seconds < segment.endSeconds;
 }
 
 /**

@@ -49,8 +49,6 @@ export class TransferPolicy<S extends Source> {
   /** The open and the failed attempts since the last byte, unless their failure says nothing about their server. */
   private suspects: Attempt<S>[] = [];
   private askedServers = new Set<string>();
-  /** Those of `askedServers` that have answered with a 5xx status. */
-  private unavailableServers = new Set<string>();
   private sender: { attempt: Attempt<S>; firstByteMs: number; byteCount: number; hasWonRace: boolean } | null = null;
   private receivedLength = 0;
   private activityMs = 0;
@@ -78,9 +76,6 @@ export class TransferPolicy<S extends Source> {
   /** `cancelled` keeps the attempts at one server to two: the oldest, which may be next in its queue, and the new one. */
   startAttempt(nowMs: number): { attempt: Attempt<S>; cancelled: Attempt<S>[] } {
     const replaced = this.sender?.hasWonRace ? this.replaceSlowSender(nowMs) : [];
-    // A server's error costs only a round trip, and may have ended while a later source was silent.
-    if (!this.hasLatestFailed && this.findUnaskedSource() !== undefined)
-      this.unavailableServers.forEach((server) => this.askedServers.delete(server));
     let source = this.findUnaskedSource();
     if (source === undefined) {
       this.askedServers.clear();
@@ -93,7 +88,6 @@ export class TransferPolicy<S extends Source> {
     this.open = [...this.open.filter((other) => !cancelled.includes(other)), attempt];
     this.suspects.push(attempt);
     this.askedServers.add(source.server);
-    this.unavailableServers.delete(source.server);
     this.activityMs = nowMs;
     this.hasLatestFailed = false;
     return { attempt, cancelled: [...replaced, ...cancelled] };
@@ -105,7 +99,6 @@ export class TransferPolicy<S extends Source> {
       this.activityMs = nowMs;
     }
     this.open = this.open.filter((other) => other !== attempt);
-    if (failure === "unavailable") this.unavailableServers.add(attempt.source.server);
     // An alternate is also unavailable if one of its inputs is.
     if (failure === "rejected" || (failure === "unavailable" && attempt.source.role === "alternate"))
       this.suspects = this.suspects.filter((other) => other !== attempt);

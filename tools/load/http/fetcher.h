@@ -25,10 +25,9 @@ struct FileRequest {
   Kind kind = Kind::kPlaylist;
   std::string target;
   FileLocation location;
-  std::optional<Duration> lead;                  // Until a segment plays. The first of a start or seek has none.
-  std::function<bool()> is_stalled;              // Whether the playhead has reached a segment that has a lead.
-  std::function<std::string()> get_next_target;  // Of the next segment; unset for the last.
-  std::function<std::string()> create_body;      // Of a report; called for each attempt.
+  std::optional<Duration> lead;              // Until a segment plays. The first of a start or seek has none.
+  std::string next_target;                   // Of the segment after such a first one, if any.
+  std::function<std::string()> create_body;  // Of a report; called for each attempt.
 };
 
 struct DownloadSink {

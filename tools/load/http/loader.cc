@@ -103,13 +103,13 @@ class SegmentDownload final : public Download {
   }
 
   [[nodiscard]] bool NeedsWithholding() const {
-    if (!*first_->result() || !request_.get_next_target || (request_.lead && !request_.is_stalled())) return false;
-    return PredictSecondTransfer(0) < kGeneratedUnitDuration && (request_.lead || !CanSecondSurviveFailover(0));
+    return *first_->result() && !request_.lead && !request_.next_target.empty() &&
+           PredictSecondTransfer(0) < kGeneratedUnitDuration && !CanSecondSurviveFailover(0);
   }
 
   void WithholdFirstSegment() {
     const FileRequest second = {.kind = request_.kind,
-                                .target = request_.get_next_target(),
+                                .target = request_.next_target,
                                 .location = {request_.location.track, request_.location.unit + 1},
                                 .lead = kGeneratedUnitDuration};
     second_ = std::make_unique<SegmentTransfer>(gateways_.context(), track_, second);

@@ -1,7 +1,5 @@
 #include "tools/load/http/track_loader.h"
 
-#include "tools/load/media/generated_samples.h"
-
 namespace stripecast {
 
 void TrackLoader::LoadSegment(UnitIndex unit, LeadGetter get_lead, Completion<LoadedSegment> done) {
@@ -43,12 +41,8 @@ Result<FileRequest> TrackLoader::CreateMediaRequest() const {
                          *target,
                          {listing_.track, unit_},
                          get_lead_()};
-  request.is_stalled = [this] { return get_lead_().value_or(Duration::max()) <= kGeneratedFrameDuration; };
-  if (unit_ + 1 < uris.size()) {
-    request.get_next_target = [this, &uri = uris[unit_ + 1]] {
-      return ResolveTarget(listing_.playlist_target, uri).value_or("");
-    };
-  }
+  if (!request.lead && unit_ + 1 < uris.size())
+    request.next_target = ResolveTarget(listing_.playlist_target, uris[unit_ + 1]).value_or("");
   return request;
 }
 

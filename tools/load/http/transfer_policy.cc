@@ -29,9 +29,6 @@ TimePoint TransferPolicy::GetNextAttemptTime() const {
 
 Attempt TransferPolicy::StartAttempt(TimePoint now) {
   if (has_sender_won_race_) ReplaceSlowSender(now);
-  if (!has_latest_failed_ && !unavailable_servers_.empty() && FindUnaskedSource()) {
-    for (const HttpServerAddress* server : unavailable_servers_) std::erase(asked_servers_, server);
-  }
   std::optional<Source> source = FindUnaskedSource();
   if (!source) {
     asked_servers_.clear();
@@ -43,7 +40,6 @@ Attempt TransferPolicy::StartAttempt(TimePoint now) {
     return other.source.server == source->server && count++ > 0;
   });
   asked_servers_.push_back(source->server.get());
-  std::erase(unavailable_servers_, source->server.get());
   suspects_.push_back(open_.emplace_back(attempt_count_++, std::move(*source)));
   activity_time_ = now;
   has_latest_failed_ = false;
@@ -56,7 +52,6 @@ void TransferPolicy::RecordFailure(const Attempt& attempt, Failure failure, Time
     activity_time_ = now;
   }
   RemoveAttempt(open_, attempt.number);
-  if (failure == Failure::kUnavailable) unavailable_servers_.push_back(attempt.source.server.get());
   const bool is_alternate = attempt.source.role == Source::Role::kAlternate;
   if (failure == Failure::kRejected || (failure == Failure::kUnavailable && is_alternate))
     RemoveAttempt(suspects_, attempt.number);

@@ -61,7 +61,6 @@ class TransferPolicy {
   std::vector<Attempt> open_;
   std::vector<Attempt> suspects_;
   std::vector<const HttpServerAddress*> asked_servers_;
-  std::vector<const HttpServerAddress*> unavailable_servers_;
   uint32_t attempt_count_ = 0;
   std::optional<uint32_t> sender_number_;
   TimePoint sender_start_time_;

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { NodeHealth } from "../dist/node_health.js";
 import { findSegment, listNodeChoices } from "../dist/segment_map.js";
-import { canSurviveFailover, decideUrgency, isStalledAt } from "../dist/startup_policy.js";
+import { canSurviveFailover, decideUrgency } from "../dist/startup_policy.js";
 import { TransferPolicy } from "../dist/transfer_policy.js";
 
 const HOLDER = { server: "holder", role: "holder" };
@@ -87,17 +87,6 @@ test("an alternate's 503 and a node's 4xx are not held against it", () => {
     policy.recordFailure(startNext(), "unavailable", 20);
     assert.deepEqual(policy.recordBytes(startNext(), 1, 30).suspected, expected);
   }
-});
-
-test("a server that has answered 503 is asked again when the next is silent, and delays no other", () => {
-  const otherGateway = { server: "other-gateway", role: "gateway" };
-  const { policy, first, startNext } = createPolicy({}, [ALTERNATE, GATEWAY, otherGateway]);
-  policy.recordFailure(first, "unavailable", 10);
-  assert.deepEqual(startNext(), { source: GATEWAY, startMs: 10 });
-  const repetition = startNext();
-  assert.deepEqual(repetition, { source: ALTERNATE, startMs: 760 });
-  policy.recordFailure(repetition, "unavailable", 770);
-  assert.deepEqual(startNext(), { source: otherGateway, startMs: 770 });
 });
 
 test("a silent server keeps its oldest attempt and its newest", () => {
@@ -198,14 +187,4 @@ test("a segment that replaces the buffer at the playhead is withheld until the n
 test("a running failover needs no time to detect its fault", () => {
   assert.ok(canSurviveFailover(500, 1900) && !canSurviveFailover(501, 1900));
   assert.ok(canSurviveFailover(1250, 1900, true) && !canSurviveFailover(1251, 1900, true));
-});
-
-test("a segment has caused a stall only if the playhead has reached it", () => {
-  const isStalled = (seconds, isWaiting = false) =>
-    isStalledAt({ startSeconds: 100, endSeconds: 102 }, { seconds, rate: 1, isWaiting });
-  assert.deepEqual(
-    [99.5, 99.97, 101, 102].map((seconds) => isStalled(seconds)),
-    [false, true, true, false],
-  );
-  assert.ok(!isStalled(100, true));
 });
