@@ -88,7 +88,13 @@ Link efficiency of two groups of 10+2 at 1 Gbit/s with 200 titles. Each figure i
 | `dual_parity_one_reserved.json` | 0.784 | 0.725; failed | 0.614; failed | 0.75 |
 
 At the simulated rates, admission charges each stream 6% for its control packets, which is most of the gap to the model. In the real runs other work shared the host, and the admitted viewers varied by 13 to 16%
-with it. Neither file has run on an idle host.
+with it.
+
+With 16 cores of its own and TLS, `dual_parity_one_reserved.json` reached 0.759 without any change, so the gap had been the simulator's scale and the busy host. There, `second_fault_with_one_reserved.json`
+passed with 2,215 viewers. I expected it to shed viewers, but none stalled: the median slack fell from 3.9 s to 2.9 s and the least to 1.3 s, and the viewers fell from 2,300 to 1,970, because sessions ended while few were admitted.
+
+The six files with double faults passed with TLS and titles as tracks, as they are and with each kind of player alone: 24 variants, up to twelve at once on 16 cores. The least slack was in `dead_and_slow_node.json`:
+0.11 and 0.32 s for loaders, 1.13 s for library viewers, and 2.3 s for `http_default`. The group suspected the slow node after 3.7 s.
 
 MinIO as 10+2, on twelve links of 50 Mbit/s with two servers killed, played without a stall at 0.264 and 0.295, in one run each. A run at 0.33 gave no report within its 130 s, so its limit is not measured; the model gives 0.37 for 6+2.
 

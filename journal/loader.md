@@ -121,3 +121,31 @@ Files of `scenarios/faults`, with all viewers changed to `http_tuned`, two gatew
 | `congested_viewers_and_partition` | Failed: one viewer was 0.09 s late, after its holder and the alternate were both silent. Waiting until 1.4 s before the deadline leaves room for one silence, and barely for two |
 | `dead_and_throttled_node` | Failed before and after: 1 and 6 viewers stalled too long after the double fault to be excused. The cause is not analyzed |
 | `variable_bitrate_with_slow_downlinks` | Failed with 19 stalls, some without any fault: the added audio made the peaks exceed the downlink of 0.25 Mbit/s, so it is no fair test |
+
+Later runs of those three, with TLS, beside eight to eleven other scenarios on 16 cores. The third now has no audio track, so that its peaks fit the downlink as they do for library viewers.
+
+| File | Runs | Least slack, s |
+|---|---|---|
+| `congested_viewers_and_partition` | 3 of 3 passed | 1.19 to 1.24 |
+| `variable_bitrate_with_slow_downlinks` | 2 of 2 passed | 0.72, 0.98 |
+| `dead_and_throttled_node` | 0 of 4 passed | |
+
+The first file's earlier failure was on four busy cores, and no change was aimed at it.
+
+### The recovery from more faults than parities
+
+In `dead_and_throttled_node`, a group with one parity has a dead node, and a second one is slow until 36 s. Stalls are allowed, but none may begin after 40 s. With loaders, the last began at 40.6 s. The traces showed
+second stalls one segment after the first, and an alternate's 503 followed by 3 s of waiting for gateways. I tried a rule against each, together; the commit "Ask a node again after its 503, and rebuffer after a loader's stall" has them.
+
+| Rules | The last stall begins at, s | Unexcused viewers |
+|---|---|---|
+| Neither (kept) | 40.6 | 0 |
+| A source with a 5xx status is asked again after the next one's silence, and a late segment is withheld until the next one flows | 42.0; 42.1; before 40 in a run whose timers were 0.7 s late | 3; 3; 37 |
+
+So the loader's order of sources was the wrong guess. In the new traces, the repeated requests were silent for 2 s or got 503 again, up to 7 s after the link had recovered: chains through the slow node still waited behind its backlog.
+A silent loader adds requests at two gateways, which need that node too, whereas a library viewer is told that its stream is deferred, and waits. Nodes would have to tell loaders the same; that is not built.
+
+### A rebuilding node
+
+On separate machines, a spare answered loaders with 503 about 100 times a second throughout its rebuild. The histories showed one in each stripe for each viewer, without a successful probe between them.
+Only a completed unit can explain that: the node had the audio track but not yet the video track, and the audio unit, which was requested at the same time, cleared the suspicion. A unit now clears it only if it was requested afterwards. The effect is not measured at that size.
