@@ -23,6 +23,18 @@ A new fault ends the hold-down of every recovered slot, as it did with one parit
 The first guess was that a viewer would know the slow node, but it gets one unit of each stripe from that node, and in the first seconds most viewers have had none. Probing all nodes was rejected without a trial: a node
 with a slow disk answers at once. The viewer's part stays, because only it sees a sender whose path to the viewer is slow. The query costs nothing in a group with one parity, a late group, or one with two faults.
 
+### A slow link delays the answer too
+
+With one node dead and another's link at a tenth, about one seed in ten stalled a viewer; the test had passed by its seed. In the traces, the slow hop's answer came 0.6 to 1.6 s after the first query, or never.
+Now a hop that only waits also answers, and names the upstream slot that it awaits. If that slot has not answered by the next query, 0.3 s later, the sender bypasses it.
+
+| | Stalls, in the same 120 seeds | In 40 of them, the node lags after, s |
+|---|---|---|
+| Only a late hop answers | 14 | 3.4 to 18; two not within 20 |
+| Silence counts too (chosen) | 0 | 3.4 to 20; one not within 20 |
+
+The detection needs a backlog of 1 s, which hedged requests keep draining. So `ADegradedGroupSuspectsALaggingNode`, which allows 20 s, still fails that check with 3 of 20 seeds.
+
 ## The Q prefix
 
 A viewer adds each unit, times its coefficient, to a second sum of one unit's length. The sender states the two coefficients in the first slice, so it may change its plan without telling the viewer in advance. There is no

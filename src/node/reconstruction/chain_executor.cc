@@ -1,5 +1,7 @@
 #include "node/reconstruction/chain_executor.h"
 
+#include <bit>
+
 #include "erasure/piece_info.h"
 #include "node/reconstruction/chain_plan.h"
 #include "rpc/error_info.h"
@@ -141,13 +143,18 @@ void ChainExecutor::FindLateHop(RequestId id, Callback<SlotIndex> on_found) {
   const bool needs_query = hop.late_hop_handlers.empty() || hop.late_hop_handlers.begin()->first == id.index;
   hop.late_hop_handlers[id.index] = std::move(on_found);
   if (!hop.partial->HasLocalPieces()) return ReportLateHop(hop, *membership_.GetSlot());
+  if (!needs_query) return;
+  const SlotMask silent_slots = std::exchange(hop.awaited_slots, 0) & ~std::exchange(hop.waiting_slots, 0);
+  if (silent_slots != 0) return ReportLateHop(hop, std::countr_zero(silent_slots));
+  hop.awaited_slots = hop.partial->GetAwaitedSlots();
   proto::ChainMessage query;
   query.set_chain_id(hop.id);
   query.set_is_progress_query(true);
-  if (needs_query) SendToSlots(hop.failure_recipients, query);
+  SendToSlots(hop.failure_recipients, query);
 }
 
 void ChainExecutor::ReportLateHop(Hop& hop, SlotIndex slot) {
+  hop.awaited_slots = 0;
   for (auto& [index, handler] : std::exchange(hop.late_hop_handlers, {}))
     loop_.Post(lifetime_.Bind([handler = std::move(handler), slot]() mutable { handler(slot); }));
 }
@@ -156,10 +163,10 @@ void ChainExecutor::AnswerProgressQuery(const proto::ChainMessage& query) {
   const auto entry = hops_.find(query.chain_id());
   if (entry == hops_.end() || !entry->second.transfer) return;
   const Hop& hop = entry->second;
-  if (hop.partial->HasLocalPieces() && hop.sent_length == hop.partial->output_length()) return;
   proto::ChainMessage answer;
   answer.set_chain_id(hop.id);
-  answer.set_is_late(true);
+  answer.set_is_late(!hop.partial->HasLocalPieces() || hop.sent_length < hop.partial->output_length());
+  answer.set_faulty_slots(hop.partial->GetAwaitedSlots());
   links_.Send(query.sender_slot(), answer);
 }
 
@@ -185,9 +192,12 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
     return;
   }
   if (message.is_progress_query()) return AnswerProgressQuery(message);
-  if (message.is_late()) {
-    if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
-      ReportLateHop(hop->second, message.sender_slot());
+  if (message.body_case() == proto::ChainMessage::kIsLate) {
+    const auto hop = hops_.find(message.chain_id());
+    if (hop == hops_.end()) return;
+    if (message.is_late()) return ReportLateHop(hop->second, message.sender_slot());
+    hop->second.waiting_slots |= GetSlotBit(message.sender_slot());
+    hop->second.awaited_slots |= message.faulty_slots();
     return;
   }
   Hop& hop = GetOrCreateHop(message.chain_id());

@@ -56,7 +56,8 @@ class ChainExecutor : private PeerLinks::Observer {
   void CancelRequest(RequestId id);
   // Reorders the waiting reads and transfers of all hops.
   void SetPriority(RequestId id, const Priority& priority) { UpdateRequest(id, priority); }
-  // Asks the hops which of them holds up the chain. `on_found` runs later, with the first that answers, if any does.
+  // Asks the hops which of them holds up the chain. `on_found` runs later, with the first that answers that it does.
+  // A slow link also delays that answer, so a repeated call takes a hop that another awaits and that has not answered.
   void FindLateHop(RequestId id, Callback<SlotIndex> on_found);
 
   [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
@@ -88,6 +89,8 @@ class ChainExecutor : private PeerLinks::Observer {
     std::vector<Callback<Outcome>> completions;
     std::map<size_t, Priority> request_priorities;            // By index in completions; without the cancelled ones.
     std::map<size_t, Callback<SlotIndex>> late_hop_handlers;  // Likewise.
+    SlotMask awaited_slots = 0;  // By this hop, or by one of `waiting_slots`, since the last progress query.
+    SlotMask waiting_slots = 0;
     Lifetime lifetime;
   };
 

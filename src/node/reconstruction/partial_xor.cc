@@ -1,5 +1,7 @@
 #include "node/reconstruction/partial_xor.h"
 
+#include "erasure/erasure_scheme.h"
+
 #include "base/xor.h"
 
 namespace stripecast {
@@ -81,6 +83,14 @@ ByteSpan PartialXor::Advance() {
     output_length_ += step_length;
   }
   return output_.span().subspan(start, output_length_ - start);
+}
+
+SlotMask PartialXor::GetAwaitedSlots() const {
+  SlotMask slots = 0;
+  for (const auto& [slot, upstream] : upstreams_) {
+    if (upstream.received_length < upstream.length) slots |= GetSlotBit(slot % kMaxGroupSize);
+  }
+  return slots;
 }
 
 Checksum PartialXor::GetExpectedChecksum() const {

@@ -36,6 +36,8 @@ class PartialXor {
 
   [[nodiscard]] bool IsComplete() const { return output_length_ == length_; }
   [[nodiscard]] bool HasLocalPieces() const { return missing_piece_count_ == 0; }
+  // Returns the upstream slots whose partials are incomplete.
+  [[nodiscard]] SlotMask GetAwaitedSlots() const;
   [[nodiscard]] size_t output_length() const { return output_length_; }
   // Valid up to the bytes that Advance has returned.
   [[nodiscard]] const Buffer& output() const { return output_; }

@@ -15,7 +15,7 @@ class DualParityGroupTest : public ContinuityFixture {
     return plan;
   }
 
-  DualParityGroupTest() : ContinuityFixture(MakeDualParityPlan()) {}
+  explicit DualParityGroupTest(uint64_t seed = 1) : ContinuityFixture(MakeDualParityPlan(), seed) {}
   void SetUp() override { SaveTitle(std::vector<size_t>(150, kUnitLength), 2s); }
 
   void StartPlayers(int count) {
@@ -25,17 +25,34 @@ class DualParityGroupTest : public ContinuityFixture {
     }
     world_.RunFor(5s);
   }
+
+  void PlayThroughDeadSlot1AndSlowSlot4() {
+    StartPlayers(32);
+    GetNode(1).Kill();
+    world_.RunFor(5s);
+    GetNode(4).host().link_mbit = 0.8;
+    world_.RunFor(20s);
+  }
 };
 
 TEST_F(DualParityGroupTest, ADegradedGroupSuspectsALaggingNode) {
-  StartPlayers(32);
-  GetNode(1).Kill();
-  world_.RunFor(5s);
-  GetNode(4).host().link_mbit = 0.8;
-  world_.RunFor(20s);
+  PlayThroughDeadSlot1AndSlowSlot4();
   EXPECT_EQ(GetNode(0).FindMembership()->GetSuspectedSlots(), GetSlotBit(1) | GetSlotBit(4));
   ExpectContinuity(12);
 }
+
+// The parameter is the seed, which decides the chains that meet the slow node before its group suspects it.
+class DualParitySlowLinkTest : public DualParityGroupTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  DualParitySlowLinkTest() : DualParityGroupTest(GetParam()) {}
+};
+
+TEST_P(DualParitySlowLinkTest, ChainsBypassAHopWhoseAnswerIsLate) {
+  PlayThroughDeadSlot1AndSlowSlot4();
+  ExpectContinuity(12);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DualParitySlowLinkTest, testing::Range<uint64_t>(2, 21));
 
 TEST_F(DualParityGroupTest, NoNodeReceivesMoreThanOneUnitForEachResult) {
   for (const SlotIndex slot : {1, 4}) GetNode(slot).Kill();
