@@ -1,8 +1,7 @@
 #include "node/reconstruction/partial_xor.h"
 
-#include "erasure/erasure_scheme.h"
-
 #include "base/xor.h"
+#include "erasure/erasure_scheme.h"
 
 namespace stripecast {
 
