@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/sha256.h"
+#include "base/task_completion.h"
 #include "erasure/piece_info.h"
 #include "protocol/slot_target.h"
 #include "rpc/rpc_tasks.h"
@@ -18,6 +19,9 @@ constexpr Duration kReadTimeout = 60s;
 constexpr uint64_t kMinBytesPerSecond = 32 << 10;
 constexpr Duration kManifestTimeout = 10s;
 constexpr Duration kAvoidancePeriod = 60s;
+constexpr Duration kLateAvoidancePeriod = 2s;
+// A viewer's unit is read 4 s before its deadline, which leaves time for a chain in each of the two groups.
+constexpr Duration kHedgeDelay = 600ms;
 
 }  // namespace
 
@@ -75,7 +79,7 @@ Task<Buffer> ReplicaReader::FetchManifest(std::string manifest_sha256) {
                       request.replica_id(), last_error);
 }
 
-Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces) {
+Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces, const std::optional<ViewerRead>& viewer_read) {
   if (map_.unit_count == 0) map_ = CreateStripeMap(location_.replica(), manifest);
   std::map<SlotIndex, std::vector<size_t>> indexes_by_slot;
   for (size_t index = 0; index < pieces.size(); ++index) indexes_by_slot[map_.GetSlot(pieces[index])].push_back(index);
@@ -84,7 +88,7 @@ Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, st
   for (const auto& [slot, indexes] : indexes_by_slot) {
     std::vector<PieceId> slot_pieces;
     for (const size_t index : indexes) slot_pieces.push_back(pieces[index]);
-    reads.emplace(slot, ReadPiecesOfSlot(manifest, slot, std::move(slot_pieces)));
+    reads.emplace(slot, ReadPiecesOfSlot(manifest, slot, std::move(slot_pieces), viewer_read));
   }
 
   std::vector<Buffer> buffers(pieces.size());
@@ -100,29 +104,51 @@ Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, st
   co_return buffers;
 }
 
-Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces) {
+Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces, std::optional<ViewerRead> viewer_read) {
   proto::ReadPiecesRequest request;
   request.set_replica_id(location_.replica().replica_id());
   request.set_is_for_rebuild(is_for_rebuild_);
-  uint64_t length = 0;
-  for (const PieceId piece : pieces) {
-    request.add_pieces(piece.Encode());
-    length += GetPieceLength(manifest, map_, piece);
-  }
-  const Duration timeout = kReadTimeout + std::chrono::seconds(length / kMinBytesPerSecond);
+  if (viewer_read) *request.mutable_viewer_priority() = viewer_read->priority;
+  for (const PieceId piece : pieces) request.add_pieces(piece.Encode());
 
-  const std::vector<SlotIndex> senders = OrderSlots(slot);
-  Error error;
-  // One working sender gets a second attempt after the tolerated faults.
-  for (const SlotIndex sender : std::span(senders).first(map_.scheme.parity_count() + 2)) {
-    auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, timeout);
-    const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
-    if (verified) co_return bytes;
-    error = verified.error();
-    AvoidSlot(sender);
+  // One working sender gets a second attempt after the tolerated faults. The last attempt goes to an avoided holder,
+  // which may have recovered while a slot that its reconstruction needs has failed.
+  std::vector<SlotIndex> senders = OrderSlots(slot);
+  senders.resize(map_.scheme.parity_count() + 2);
+  if (std::ranges::count(senders, slot) == 0) senders.push_back(slot);
+
+  Result<Buffer> result = std::unexpected(Error());
+  bool is_first_answered = false;
+  std::unique_ptr<Timer> timer;
+  TaskGroup attempts;
+  for (size_t count = 0; !result && (count < senders.size() || attempts.running_count() > 0); ++count) {
+    const auto wakeup = CallAsync([&](Callback<> on_expiry) { timer = loop_.CreateTimer(std::move(on_expiry)); });
+    if (count < senders.size()) {
+      if (viewer_read && viewer_read->is_hedged) timer->StartAfter(kHedgeDelay);
+      attempts.AddTask(ReportCompletion(ReadFromSender(manifest, senders[count], request, pieces), [&, count](Result<Buffer> bytes) {
+        is_first_answered |= count == 0;
+        if (!result) result = std::move(bytes);
+        timer->StartAfter(0s);
+      }));
+    }
+    co_await wakeup;
   }
-  co_return MakeError(error.code, "cannot read or reconstruct slot {} of group {} at unit {}: {}", slot,
-                      location_.group().group(), map_.GetCoveredUnits(pieces.front()).begin, error.message);
+  // The first sender has been overtaken. It may only be busy, so it is avoided for less time than after a failure.
+  if (result && !is_first_answered) avoidance_end_times_[senders.front()] = loop_.Now() + kLateAvoidancePeriod;
+  if (result) co_return result;
+  co_return MakeError(result.error().code, "cannot read or reconstruct slot {} of group {} at unit {}: {}", slot,
+                      location_.group().group(), map_.GetCoveredUnits(pieces.front()).begin, result.error().message);
+}
+
+Task<Buffer> ReplicaReader::ReadFromSender(const Manifest& manifest, SlotIndex sender, const proto::ReadPiecesRequest& request, const std::vector<PieceId>& pieces) {
+  uint64_t length = 0;
+  for (const PieceId piece : pieces) length += GetPieceLength(manifest, map_, piece);
+  const Duration timeout = kReadTimeout + std::chrono::seconds(length / kMinBytesPerSecond);
+  auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, timeout);
+  const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
+  if (verified) co_return bytes;
+  AvoidSlot(sender);
+  co_return ForwardError(verified);
 }
 
 }  // namespace stripecast

@@ -59,14 +59,19 @@ double GetStreamShare(const GroupResources& resources, Resource resource) {
   return resources.utilization - (resources.reserves_rebuild ? kRebuildShare : 0);
 }
 
-// Returns the share of a survivor's `resource` that `load` takes, plus `deviation_count` times the root of `variance`.
+// A read-through has neither a prefix XOR nor mirror layers.
+double GetFeedCost(const GroupResources& resources) { return GetProfileCost(resources.GetLayout(), {}).transfer_count; }
+
+// Returns the share of a survivor's `resource` that `load` and the feeds take, plus `deviation_count` times the root of `variance`.
 double ComputeSurvivorShare(const GroupResources& resources, Resource resource, const StreamLoad& load,
                             double deviation_count, double variance) {
-  if (std::round(load.stream_count) < 1 || load.played_rate <= 0) return 0;
+  const double capacity = GetSurvivorCount(resources) * GetNodeRate(resources, resource);
+  const double feed_share = resources.feed_rate == 0 ? 0 : resources.feed_rate * GetFeedCost(resources) / capacity;
+  if (std::round(load.stream_count) < 1 || load.played_rate <= 0) return feed_share;
   double rate = resource == Resource::kDisk ? load.disk_rate : load.link_rate;
   rate *= 1 + (deviation_count * std::sqrt(std::max(variance, 0.0)) / load.played_rate);
   if (resource == Resource::kCpu) rate += 1e6 * resources.cpu_stream_mbit * load.stream_count;
-  return rate / (GetSurvivorCount(resources) * GetNodeRate(resources, resource));
+  return feed_share + (rate / capacity);
 }
 
 double ComputeSustainedShare(const GroupResources& resources, Resource resource, const StreamLoad& load) {
@@ -161,6 +166,10 @@ double ComputeBudget(const GroupResources& resources) {
     return GetNodeRate(resources, resource) * GetStreamShare(resources, resource);
   };
   return GetSurvivorCount(resources) * std::ranges::min(kNodeResources | std::views::transform(compute_budget));
+}
+
+double ComputeSpareFeedRate(const GroupResources& resources, const StreamLoad& load) {
+  return std::max(0.0, 1 - ComputeLoadShare(resources, load).value) * ComputeBudget(resources) / GetFeedCost(resources);
 }
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length, bool has_long_units) {

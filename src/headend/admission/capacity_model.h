@@ -25,6 +25,7 @@ struct GroupResources {
   double discard_rate = 0;  // The bits per second that the group sends for units that seeks and closes discard.
   uint32_t reserved_faults = 0;  // See GroupLayout.
   uint32_t gateway_count = 0;
+  double feed_rate = 0;  // The sum of bitrates that partial copies in other groups may read through from this one.
 };
 
 // The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix.
@@ -88,6 +89,9 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
 
 // Returns the admissible sum of rates on the tightest resource, before margins.
 double ComputeBudget(const GroupResources& resources);
+
+// Returns the further feed_rate that fits beside `load`.
+double ComputeSpareFeedRate(const GroupResources& resources, const StreamLoad& load);
 
 // Returns true if a unit of `unit_length` bytes survives a failover. Its chain and its transfer to the viewer each take
 // one node's time for that length. `has_long_units` means that units may last over 2 s, and so be released later.

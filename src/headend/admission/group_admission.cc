@@ -82,6 +82,10 @@ GroupResources GroupAdmission::GetResources() const {
                            .discard_rate = table_.discard_rate(),
                            .reserved_faults = table_.layout().reserved_fault_count(),
                            .gateway_count = context_.cluster.GetGatewayCount()};
+  for (const auto& [index, rate] : context_.catalog.GetFeedRates(group_)) {
+    const GroupView* target = context_.cluster.FindGroup(index);
+    if (target != nullptr && target->IsReadable()) resources.feed_rate += static_cast<double>(rate);
+  }
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
@@ -100,16 +104,19 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);
   const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, replica_id);
   const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket);
-  if (replica == nullptr || rendition == nullptr || replica->state() != proto::REPLICA_STATE_SERVING ||
+  if (replica == nullptr || rendition == nullptr || !TakesStreams(*replica) ||
       replica->info().group() != group_) {
     return done(MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(replica_id)));
+  }
+  if (const GroupView* source = context_.cluster.FindGroup(replica->write().feed().source_group()); IsPartial(*replica) && (source == nullptr || !source->IsReadable())) {
+    return done(MakeError(ErrorCode::kUnavailable, "the source of partial replica {} is not readable", FormatId(replica_id)));
   }
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
   // A copy gets only idle capacity, so the group keeps some for as long as viewers ask for a title that is being
-  // copied.
-  if (std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy); })) {
+  // copied. A partial copy has its feed instead.
+  if (std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy) && !IsPartial(copy); })) {
     copy_reserve_end_time_ = context_.loop.Now() + kCopyReserveDuration;
   }
   GroupResources resources = GetResources();
@@ -200,12 +207,32 @@ std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservat
       return share.resource;
   }
   if (!start_queue_.CanStart(now)) return Resource::kCpu;
+  if (!FitsInFeed(reservation)) return Resource::kLink;
   if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime()))
     return resource;
   start_queue_.RecordStart(cpu_capacity_.GetStartInterval(reservation.profile.bits_per_second), now);
   refusals_.RecordAdmission(now);
   recovery_pacer_.RecordAdmission(reservation.profile.bits_per_second / GetGroupRate(resources), now);
   return std::nullopt;
+}
+
+// A seek to a random position costs the source one stream with the probability of the missing share.
+bool GroupAdmission::FitsInFeed(const Reservation& reservation) const {
+  const proto::TitleRecord& title = *context_.catalog.FindByReplica(reservation.replica.id);
+  const proto::ReplicaRecord& replica = *FindReplica(title, reservation.replica.id);
+  if (!IsPartial(replica)) return true;
+  double rate = reservation.profile.bits_per_second * (1 - replica.write().feed().filled_share());
+  for (const proto::ReplicaRecord& other : title.replicas()) {
+    if (!IsPartial(other)) continue;
+    if (const auto usage = table_.replicas().find(GetReplicaId(other)); usage != table_.replicas().end()) rate += usage->second.bits_per_second * (1 - other.write().feed().filled_share());
+  }
+  return rate <= static_cast<double>(replica.write().feed().bits_per_second());
+}
+
+FeedCapacity GroupAdmission::GetFeedCapacity() const {
+  const GroupResources resources = GetResources();
+  if (HasStartupBacklog(*context_.cluster.FindGroup(group_))) return {};
+  return {ComputeSpareFeedRate(resources, forecast_.ComputeLoad(resources)), GetGroupRate(resources)};
 }
 
 Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources) {

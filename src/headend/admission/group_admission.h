@@ -45,6 +45,7 @@ class GroupAdmission {
   [[nodiscard]] proto::AdmissionStatus GetStatus() const;
   [[nodiscard]] proto::GroupDemand GetDemand();
   [[nodiscard]] ReplicaPins GetReplicaPins(ReplicaId replica) const;
+  [[nodiscard]] FeedCapacity GetFeedCapacity() const;
 
  private:
   void UpdateCpuCapacity();
@@ -57,6 +58,8 @@ class GroupAdmission {
   // As TryReplaceStream, in the order that ReturningViewers gives.
   std::optional<Resource> TryReserveStream(const proto::StreamRecord& record, const Reservation& reservation,
                                            const GroupResources& resources);
+  // Returns false if `reservation` is on a partial replica whose source could not then serve every viewer's seek.
+  [[nodiscard]] bool FitsInFeed(const Reservation& reservation) const;
   Refusal MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources);
   Task<Manifest> FetchManifest(ReplicaId replica_id);
   // Returns how many streams fit if those of the table have `load`, and the load of one.

@@ -75,7 +75,7 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
   std::map<GroupIndex, std::vector<const proto::ReplicaInfo*>> replicas_by_group;
   for (const uint32_t index : indexes) {
-    for (const proto::ReplicaRecord* replica : ListServingReplicas(title, index)) {
+    for (const proto::ReplicaRecord* replica : ListAdmittingReplicas(title, index)) {
       if (!loads.contains(replica->info().group())) continue;
       auto& replicas = replicas_by_group[replica->info().group()];
       if (replicas.empty() || replicas.back()->rendition() != index) replicas.push_back(&replica->info());

@@ -25,7 +25,7 @@ constexpr Duration kRecoveryRetryDelay = 100ms;
 AudioProfile GetAudioProfile(const proto::TitleRecord& title, const proto::Ticket& ticket) {
   const proto::ReplicaRecord* replica =
       ticket.audio_replica_id() == 0 ? nullptr : FindReplica(title, ReplicaId{ticket.audio_replica_id()});
-  if (replica == nullptr || !IsPublished(*replica)) return {};
+  if (replica == nullptr || !IsPlayable(*replica)) return {};
   const proto::TitleInfo& version = *FindVersion(title, ticket.title_version());
   const proto::TrackInfo& audio = version.tracks(static_cast<int>(replica->info().track()));
   const proto::TrackInfo& video = version.tracks(static_cast<int>(FindMainTrack(version, ticket).value()));

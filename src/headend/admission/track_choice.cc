@@ -207,7 +207,7 @@ std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, 
   const TrackList offered_tracks = is_continued ? ListTicketTracks(version, ticket) : ListCurrentParts(version);
   std::map<std::pair<GroupIndex, uint64_t>, TrackReplicas> copies;
   for (const uint32_t track : offered_tracks) {
-    for (const proto::ReplicaRecord* replica : ListServingReplicas(title, track)) {
+    for (const proto::ReplicaRecord* replica : ListAdmittingReplicas(title, track)) {
       if (loads.contains(replica->info().group()))
         copies[{replica->info().group(), replica->info().seed()}][track] = &replica->info();
     }
@@ -239,7 +239,7 @@ std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, 
 void ReselectTracks(const proto::TitleRecord& title, proto::StreamRecord& record) {
   proto::Ticket& ticket = *record.mutable_ticket();
   const proto::ReplicaRecord* main_replica = FindReplica(title, ReplicaId{ticket.replica_id()});
-  if (main_replica == nullptr || !main_replica->info().has_track() || !IsPublished(*main_replica)) return;
+  if (main_replica == nullptr || !main_replica->info().has_track() || !IsPlayable(*main_replica)) return;
   const uint32_t main_track = main_replica->info().track();
   const TitleCopy copy = GetCopy(title, *main_replica);
   const proto::TrackRevision* revision = copy.FindServedRevision();
@@ -251,7 +251,7 @@ void ReselectTracks(const proto::TitleRecord& title, proto::StreamRecord& record
   for (const uint32_t track : revision->tracks()) {
     // A retiring replica is deleted at any time, unless a reservation covers it.
     const proto::ReplicaRecord* replica = copy.FindPart(track);
-    if (replica == nullptr || !(IsServing(*replica) || CoversTrack(ticket, track))) continue;
+    if (replica == nullptr || !(TakesStreams(*replica) || CoversTrack(ticket, track))) continue;
     offered_tracks.push_back(track);
     replicas[track] = &replica->info();
   }
@@ -264,7 +264,7 @@ std::vector<const proto::ReplicaRecord*> ListTrackReplicas(const proto::TitleRec
                                                            const proto::Ticket& ticket) {
   const proto::ReplicaRecord* main_replica = FindReplica(title, ReplicaId{ticket.replica_id()});
   if (!HasTracks(ticket)) return {};
-  if (main_replica == nullptr || !IsPublished(*main_replica)) return {nullptr};
+  if (main_replica == nullptr || !IsPlayable(*main_replica)) return {nullptr};
   const TitleCopy copy = GetCopy(title, *main_replica);
   std::vector<const proto::ReplicaRecord*> replicas;
   for (const uint32_t track : ListTicketTracks(*copy.version, ticket)) replicas.push_back(copy.FindPart(track));

@@ -131,7 +131,13 @@ void CatalogIndex::CountBytes(const proto::TitleRecord& title, int sign) {
       totals_.prepared_copy_bytes += sign * further_count * GetStoredBytes(storage, /*mirror_level=*/0);
     }
   }
+  std::set<std::tuple<uint64_t, GroupIndex, GroupIndex>> feeds;
   for (const auto& replica : title.replicas()) {
+    const proto::CopyFeed& feed = replica.write().feed();
+    if (IsPartial(replica) && feed.filled_share() < 1 && feeds.emplace(replica.version(), replica.info().group(), feed.source_group()).second) {
+      FeedRates& rates = groups_[feed.source_group()].feed_rates;
+      if ((rates[replica.info().group()] += sign * feed.bits_per_second()) == 0) rates.erase(replica.info().group());
+    }
     uint64_t planned_bytes = replica.write().estimated_bytes();
     uint64_t stored_bytes = planned_bytes;
     uint64_t written_bytes = 0;

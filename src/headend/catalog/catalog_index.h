@@ -24,6 +24,7 @@ struct GroupContents {
   uint64_t stored_bytes = 0;
   uint64_t unwritten_bytes = 0;
   uint64_t reclaiming_bytes = 0;
+  FeedRates feed_rates;
 };
 
 // Sums over the current versions.

@@ -7,6 +7,7 @@
 #include "headend/catalog/node_directory.h"
 #include "headend/catalog/record_migration.h"
 #include "headend/catalog/replica_reconciler.h"
+#include "headend/placement/copy_opener.h"
 #include "headend/placement/preparation_routes.h"
 #include "headend/placement/replica_planner.h"
 #include "headend/recovery/abandonment_route.h"
@@ -89,6 +90,7 @@ class CatalogServiceImpl final : public CatalogService {
   NodeDirectory node_directory_;
   AbandonmentRoute abandonment_route_;
   ReplicaPlanner planner_;
+  CopyOpener copy_opener_{context_};
   CatalogRestorer restorer_{context_, detector_};
   MarkerSender marker_sender_{context_, detector_};
   ReplicaReconciler reconciler_{context_, marker_sender_};

@@ -31,6 +31,7 @@ class CatalogView {
   [[nodiscard]] virtual const proto::TitleRecord* FindByName(std::string_view name) const = 0;
   [[nodiscard]] virtual const proto::TitleRecord* FindById(TitleId id) const = 0;
   [[nodiscard]] virtual const proto::TitleRecord* FindByReplica(ReplicaId id) const = 0;
+  [[nodiscard]] virtual FeedRates GetFeedRates(GroupIndex /*source_group*/) const { return {}; }
 
   // Completes when the copy has every change that any head-end acknowledged before this call. Call it before reporting
   // that a title does not exist. Concurrent calls share one etcd read.

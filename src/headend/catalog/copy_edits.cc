@@ -9,8 +9,7 @@ auto IsCopyingTo(GroupIndex group) {
 
 void WithdrawCopy(proto::TitleRecord& title, const TitleCopy& copy) {
   for (proto::ReplicaRecord& replica : *title.mutable_replicas()) {
-    if (!IsActive(replica) || std::ranges::count(copy.replicas, &replica) == 0) continue;
-    replica.set_state(IsServing(replica) ? proto::REPLICA_STATE_RETIRING : proto::REPLICA_STATE_DELETED);
+    if (IsActive(replica) && std::ranges::count(copy.replicas, &replica) > 0) WithdrawReplica(replica);
   }
 }
 
@@ -60,7 +59,19 @@ void PublishCopy(proto::TitleRecord& title, const proto::GroupConfig& group, std
 
 void AbortCopy(proto::TitleRecord& title, GroupIndex group) {
   for (proto::ReplicaRecord& replica : *title.mutable_replicas()) {
-    if (IsCopyingTo(group)(replica)) replica.set_state(proto::REPLICA_STATE_DELETED);
+    if (IsCopyingTo(group)(replica)) WithdrawReplica(replica);
+  }
+}
+
+void AddFeed(proto::TitleRecord& title, GroupIndex group, GroupIndex source_group, uint64_t bits_per_second) {
+  for (proto::ReplicaRecord& replica : *title.mutable_replicas()) {
+    if (!IsCopyingTo(group)(replica) || IsPartial(replica)) continue;
+    const proto::ReplicaRecord* source = FindActiveReplica(title, GetPartIndex(replica), source_group);
+    if (source == nullptr || !IsServing(*source)) continue;
+    proto::CopyFeed& feed = *replica.mutable_write()->mutable_feed();
+    feed.set_source_replica_id(source->info().replica_id());
+    feed.set_source_group(source_group);
+    feed.set_bits_per_second(bits_per_second);
   }
 }
 

@@ -20,8 +20,11 @@ void StartCopy(proto::TitleRecord& title, const proto::GroupConfig& group, Repli
 void PublishCopy(proto::TitleRecord& title, const proto::GroupConfig& group, std::span<const ReplicaId> written_ids,
                  const ReplicaIdGenerator& generate_id);
 
-// Deletes the replicas that are being copied to `group`.
+// Withdraws the replicas that are being copied to `group`.
 void AbortCopy(proto::TitleRecord& title, GroupIndex group);
+
+// Makes the replicas that are being copied to `group` partial ones, as far as `source_group` serves their parts.
+void AddFeed(proto::TitleRecord& title, GroupIndex group, GroupIndex source_group, uint64_t bits_per_second);
 
 // Retires the copy with the serving replica `id`, if another copy serves every stored part from an intact replica.
 void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate& is_intact);

@@ -18,7 +18,7 @@ constexpr uint64_t kVersionsPerEpoch = 1'000'000;
 using Replicas = std::vector<proto::ReplicaRecord*>;
 using ReplicasByPart = std::map<uint32_t, proto::ReplicaRecord*>;
 
-bool IsIngesting(const proto::ReplicaRecord& replica) { return IsWriting(replica) && !IsCopying(replica); }
+bool IsIngesting(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() != 0; }
 
 uint64_t GetNextVersion(const proto::TitleRecord& title) {
   if (title.last_version() == 0) return 1;
@@ -151,8 +151,7 @@ bool HasIntactReplica(const proto::TitleRecord& title, uint32_t part, const Repl
 // Makes `replicas` the only ones that serve their parts of the current version.
 void ServeParts(proto::TitleRecord& title, const ReplicasByPart& replicas) {
   for (proto::ReplicaRecord& other : *title.mutable_replicas()) {
-    if (!IsActive(other) || !replicas.contains(GetPartIndex(other))) continue;
-    other.set_state(IsServing(other) ? proto::REPLICA_STATE_RETIRING : proto::REPLICA_STATE_DELETED);
+    if (IsActive(other) && replicas.contains(GetPartIndex(other))) WithdrawReplica(other);
   }
   for (const auto& [part, replica] : replicas) {
     if (replica->info().has_track()) replica->mutable_info()->set_track(part);

@@ -145,7 +145,7 @@ Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json
   }
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const GroupView* group = context_.cluster.FindGroup(replica.info().group());
-    if (group != nullptr && IsRetiring(replica) && !IsCurrentPart(title, replica)) {
+    if (group != nullptr && (IsRetiring(replica) || IsWithdrawn(replica)) && !IsCurrentPart(title, replica)) {
       groups_by_headend[group->config.owner().rpc_address()] = replica.info().group();
     }
   }

@@ -1,6 +1,7 @@
 #include "headend/catalog/marker_merge.h"
 
 #include "headend/catalog/title_edits.h"
+#include "protocol/replica_marker.h"
 
 namespace stripecast {
 namespace {
@@ -54,14 +55,32 @@ bool MergeVersion(proto::TitleRecord& title, const proto::ReplicaMarker& marker)
   return HasSameTrack(*known, info, GetPartIndex(marker.replica()));
 }
 
+// The replica's viewers keep playing, so it and its source must not be erased. Its marker was stored without a
+// confirmation of the catalog, and so says nothing about the title's current version.
+void MergePartialReplica(proto::TitleRecord& title, const proto::ReplicaMarker& marker) {
+  if (FindReplica(title, ReplicaId{marker.replica().replica_id()}) != nullptr || !MergeVersion(title, marker)) return;
+  proto::ReplicaRecord& replica = *title.add_replicas();
+  *replica.mutable_info() = marker.replica();
+  replica.set_version(marker.title().version());
+  replica.set_state(proto::REPLICA_STATE_WRITING);
+  proto::CopyFeed& feed = *replica.mutable_write()->mutable_feed();
+  feed.set_source_replica_id(marker.source().replica().replica_id());
+  feed.set_source_group(marker.source().replica().group());
+  feed.set_bits_per_second(marker.source().bits_per_second());
+}
+
 }  // namespace
 
 void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers) {
   const uint64_t known_revision = title.revision();
   for (const proto::ReplicaMarker& marker : markers) {
     const uint64_t version = marker.title().version();
-    MergeCurrentVersion(title, marker);
     title.set_revision(std::max(title.revision(), marker.revision()));
+    if (IsPartialMarker(marker)) {
+      MergePartialReplica(title, marker);
+      continue;
+    }
+    MergeCurrentVersion(title, marker);
     if (marker.revision() > title.marker_revision()) {
       title.set_marker_revision(marker.revision());
       title.set_prepared_viewer_count(marker.prepared_viewer_count());

@@ -10,15 +10,17 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// A mirror layer that takes longer continues on the node, and its request is repeated.
+constexpr Duration kMirrorTimeout = 30s;
 // Covers a viewer that has adopted a mirror level which its reservation does not show yet.
 constexpr Duration kLayerReleaseDelay = 10s;
 
 using Draft = CatalogStore::Draft;
 
-// Returns whether the retiring `replica` may hold the only readable copy of a current part.
+// Returns whether `replica` retires, but may hold the only readable copy of a current part.
 bool IsIndispensable(const CatalogContext& context, const proto::TitleRecord& title,
                      const proto::ReplicaRecord& replica) {
-  return IsCurrentPart(title, replica) &&
+  return IsRetiring(replica) && IsCurrentPart(title, replica) &&
          std::ranges::none_of(ListServingReplicas(title, GetPartIndex(replica)),
                               [&](const auto* other) { return context.IsIntact(*other); });
 }
@@ -36,15 +38,12 @@ void ReplicaReconciler::StartSteps() {
   const TimePoint now = context_.loop.Now();
   const auto& pending_replicas = context_.store.index().pending_replicas();
   std::erase_if(progress_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
-  copy_driver_.StartRound();
   for (const auto& [id, pending] : pending_replicas) {
     const auto& [title, replica] = std::tie(pending.title, *pending.record);
     const GroupView* group = context_.FindOwnedGroup(replica);
     if (group == nullptr) continue;
-    if (IsCopying(replica)) {
-      copy_driver_.StartStep(*title, *group);
-      continue;
-    }
+    if (IsCopying(replica) || IsWithdrawn(replica)) copy_driver_.StartStep(TitleId{title->title_id()}, group->config.group());
+    if (IsCopying(replica)) continue;
     const decltype(Progress::phase) phase(replica.state(), replica.write().renewal_count(),
                                           replica.info().mirror_level());
     Progress& progress = progress_.try_emplace(id, phase, now, now).first->second;
@@ -66,6 +65,7 @@ void ReplicaReconciler::StartSteps() {
 
 bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                   const GroupView& group, Duration phase_age, Completion<> done) {
+  if (IsWithdrawn(replica)) return ReleaseUnpinned(title, replica, group, std::move(done));
   if (IsWriting(replica)) {
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
@@ -99,7 +99,7 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
                                         const GroupView& group, Completion<> done) {
   const auto pins = context_.demand.GetReplicaPins(group.config.group(), GetReplicaId(replica));
   if (!pins || (IsServing(replica) ? pins->max_mirror_level > replica.info().mirror_level()
-                                   : pins->reservation_count > 0 || replica.needs_marker_quorum() ||
+                                   : pins->reservation_count > 0 || replica.needs_marker_quorum() || FeedsPartialReplica(title, replica) ||
                                          IsIndispensable(context_, title, replica))) {
     return false;
   }
@@ -111,7 +111,7 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
     current.clear_retained_mirror_level();
     if (!IsServing(current)) current.set_state(proto::REPLICA_STATE_DELETED);
   };
-  if (IsServing(replica) || !IsCurrentPart(title, replica)) {
+  if (!IsRetiring(replica) || !IsCurrentPart(title, replica)) {
     context_.UpdateReplica(GetReplicaId(replica), std::move(release), std::move(done));
   } else {
     checks_.AddTask(UpdateAfterCheck(CheckSuccessorIsCommitted(context_, title, replica), GetReplicaId(replica),
@@ -183,7 +183,7 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
   *request.mutable_marker() = MakeMarker(title, replica);
   *request.mutable_stamp() = context_.store.state().stamp();
   request.set_faulty_slots(group.GetFaultySlots());
-  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kStorageJobTimeout,
+  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kMirrorTimeout,
                      lifetime_.Bind(std::move(on_built)));
 }
 

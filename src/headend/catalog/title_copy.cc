@@ -22,7 +22,7 @@ bool IsStored(const proto::ReplicaRecord& replica, uint64_t version) {
 const proto::ReplicaRecord* TitleCopy::FindPart(uint32_t part) const {
   const proto::ReplicaRecord* found = nullptr;
   for (const proto::ReplicaRecord* replica : replicas) {
-    if (GetPartIndex(replica->info()) == part && (found == nullptr || IsRetiring(*found))) found = replica;
+    if (GetPartIndex(replica->info()) == part && (found == nullptr || !IsActive(*found))) found = replica;
   }
   return found;
 }
@@ -30,7 +30,7 @@ const proto::ReplicaRecord* TitleCopy::FindPart(uint32_t part) const {
 const proto::TrackRevision* TitleCopy::FindServedRevision() const {
   const auto is_serving = [this](uint32_t track) {
     const proto::ReplicaRecord* replica = FindPart(track);
-    return replica != nullptr && IsServing(*replica);
+    return replica != nullptr && TakesStreams(*replica);
   };
   for (const proto::TrackRevision& revision : std::views::reverse(version->track_revisions())) {
     if (std::ranges::all_of(revision.tracks(), is_serving)) return &revision;

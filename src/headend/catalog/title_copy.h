@@ -9,9 +9,9 @@ namespace stripecast {
 // The replicas of one version in one group, other than deleted ones. The replicas of tracks also have one seed, so a
 // group can have a retiring copy of a version beside a later one. It is valid until its TitleRecord changes.
 struct TitleCopy {
-  // Returns the replica of `part` (see title_tracks.h), a retiring one only if there is no other; or null.
+  // Returns the replica of `part` (see title_tracks.h), an inactive one only if there is no other; or null.
   [[nodiscard]] const proto::ReplicaRecord* FindPart(uint32_t part) const;
-  // Returns the latest revision whose tracks all have a serving replica, which new streams get; or null.
+  // Returns the latest revision whose tracks all have a replica that takes streams; or null.
   [[nodiscard]] const proto::TrackRevision* FindServedRevision() const;
   // Returns the parts that have a replica for which `predicate` holds.
   [[nodiscard]] PartSet GetParts(const auto& predicate) const {

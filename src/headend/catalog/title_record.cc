@@ -66,6 +66,17 @@ const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, u
   return nullptr;
 }
 
+void WithdrawReplica(proto::ReplicaRecord& replica) {
+  if (IsPartial(replica)) return replica.mutable_write()->mutable_feed()->set_is_withdrawn(true);
+  replica.set_state(IsServing(replica) ? proto::REPLICA_STATE_RETIRING : proto::REPLICA_STATE_DELETED);
+}
+
+bool FeedsPartialReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  return std::ranges::any_of(title.replicas(), [&](const proto::ReplicaRecord& other) {
+    return IsPartial(other) && other.write().feed().source_replica_id() == replica.info().replica_id();
+  });
+}
+
 PartSet GetCurrentParts(const proto::TitleRecord& title) {
   PartSet parts;
   if (const proto::TitleInfo* version = FindCurrentVersion(title)) {
@@ -139,15 +150,25 @@ std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleR
   return replicas;
 }
 
-std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
-                                       size_t source_count) {
-  size_t index = 0;
+std::vector<const proto::ReplicaRecord*> ListAdmittingReplicas(const proto::TitleRecord& title, uint32_t part) {
+  std::vector<const proto::ReplicaRecord*> replicas = ListServingReplicas(title, part);
+  for (const auto& replica : title.replicas()) {
+    if (IsPartial(replica) && TakesStreams(replica) && GetPartIndex(replica) == part) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+CopySource ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy, size_t source_count) {
+  constexpr size_t kChildCount = 2;
+  std::vector<const proto::ReplicaRecord*> earlier_copies;
   for (const auto& other : title.replicas()) {
     if (GetReplicaId(other) == GetReplicaId(copy)) break;
-    if (IsCopying(other) && other.version() == copy.version() && GetPartIndex(other) == GetPartIndex(copy)) ++index;
+    if (IsCopying(other) && other.version() == copy.version() && GetPartIndex(other) == GetPartIndex(copy)) earlier_copies.push_back(&other);
   }
   // The busiest source is read only while it is the only one.
-  return index == 0 || index + 1 < source_count ? std::optional(index) : std::nullopt;
+  const size_t root_count = std::max<size_t>(source_count - 1, 1);
+  const size_t index = earlier_copies.size();
+  return {index % root_count, index < root_count ? nullptr : earlier_copies[(index - root_count) / kChildCount]};
 }
 
 }  // namespace stripecast

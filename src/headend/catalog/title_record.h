@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace stripecast {
 
 // A bit for each part of a version; see title_tracks.h.
 using PartSet = std::bitset<kMaxTrackCount>;
+
+// The bits per second that one group reserves for the partial copies in each other group; see proto::CopyFeed.
+using FeedRates = std::map<GroupIndex, uint64_t>;
 
 // Each returns null if there is none.
 const proto::TitleInfo* FindVersion(const proto::TitleRecord& title, uint64_t version);
@@ -30,9 +34,19 @@ inline bool IsServing(const proto::ReplicaRecord& replica) { return replica.stat
 inline bool IsWriting(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_WRITING; }
 inline bool IsRetiring(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_RETIRING; }
 inline bool IsPublished(const proto::ReplicaRecord& replica) { return IsServing(replica) || IsRetiring(replica); }
-inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0; }
+// A partial replica may have streams while it is being written; see proto::CopyFeed.
+inline bool IsPartial(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.write().has_feed(); }
+inline bool IsWithdrawn(const proto::ReplicaRecord& replica) { return IsPartial(replica) && replica.write().feed().is_withdrawn(); }
+inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0 && !IsWithdrawn(replica); }
+inline bool TakesStreams(const proto::ReplicaRecord& replica) { return IsServing(replica) || (IsCopying(replica) && replica.write().feed().is_open()); }
+inline bool IsPlayable(const proto::ReplicaRecord& replica) { return IsPublished(replica) || IsPartial(replica); }
 inline bool IsActive(const proto::ReplicaRecord& replica) { return IsServing(replica) || IsCopying(replica); }
 inline bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }
+
+// Makes an active replica take no new streams. It is deleted at once only if it cannot have any.
+void WithdrawReplica(proto::ReplicaRecord& replica);
+// Returns whether a partial replica reads through from `replica`.
+bool FeedsPartialReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
 
 inline bool IsPrepared(const proto::TitleRecord& title) {
   return title.prepared_viewer_count() != 0 || title.prepared_copy_count() != 0;
@@ -75,14 +89,21 @@ inline uint32_t GetMarkedMirrorLevel(const proto::ReplicaRecord& replica) {
 proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title);
 proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
 
-// Returns the replicas of a part of the current version that may take new streams, each in a different group.
+// Returns the complete replicas of a part of the current version that may take new streams, each in a different group.
 // Damaged replicas are included only if no other exists.
 std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t part);
 
-// Returns which of `source_count` sources, ordered from the idlest, `copy` reads, or nullopt if it waits for the
-// earlier copies of its part. Copies that shared a busy source would all finish late; see
-// journal/demand-policy.md.
-std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
-                                       size_t source_count);
+// The same, and the partial ones.
+std::vector<const proto::ReplicaRecord*> ListAdmittingReplicas(const proto::TitleRecord& title, uint32_t part);
+
+struct CopySource {
+  size_t source_index = 0;
+  // An earlier copy of the same part, which forwards it as it arrives; null to read the source.
+  const proto::ReplicaRecord* parent = nullptr;
+};
+
+// Chooses for `copy` among `source_count` > 0 complete sources, ordered from the idlest. Copies that shared a source
+// would all finish late, so each source feeds one copy, and each copy two more; see journal/partial-copies.md.
+CopySource ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy, size_t source_count);
 
 }  // namespace stripecast

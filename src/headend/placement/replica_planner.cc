@@ -41,14 +41,6 @@ bool HasIntactSources(const CatalogContext& context, const proto::TitleRecord& t
   return missing_parts.none();
 }
 
-void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica,
-                 CatalogStore::Draft& draft) {
-  const GroupView* group = FindRestoredGroup(context, index);
-  if (group == nullptr || group->config.is_draining() || !HasIntactSources(context, draft.title, index)) return;
-  draft.conditions.push_back(MakeDrainCondition(group->config));
-  StartCopy(draft.title, group->config, replaced_replica, context.GetReplicaIdGenerator());
-}
-
 void RaiseMirrorLevel(uint32_t level, proto::ReplicaRecord& replica) {
   const uint32_t max_level = GetErasureScheme(replica.info()).GetMaxMirrorLevel();
   replica.set_target_mirror_level(std::max(replica.target_mirror_level(), std::min(level, max_level)));
@@ -101,6 +93,14 @@ void LogActions(const DemandSnapshot& snapshot, const std::vector<PolicyAction>&
 }
 
 }  // namespace
+
+void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica,
+                 CatalogStore::Draft& draft) {
+  const GroupView* group = FindRestoredGroup(context, index);
+  if (group == nullptr || group->config.is_draining() || !HasIntactSources(context, draft.title, index)) return;
+  draft.conditions.push_back(MakeDrainCondition(group->config));
+  StartCopy(draft.title, group->config, replaced_replica, context.GetReplicaIdGenerator());
+}
 
 ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_xor)
     : context_(context),

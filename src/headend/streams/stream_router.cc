@@ -16,6 +16,8 @@ using Operation = proto::StreamOperation;
 
 constexpr Duration kOperationTimeout = 5s;
 constexpr Duration kReplicaTimeout = 1s;
+// A request asks for no further copy after this time, so that it ends within kOperationTimeout.
+constexpr Duration kMaxCopyWait = 2s;
 // Loads of other owners' groups are up to a second old. Jitter keeps that second's admissions from all choosing one of
 // several groups with about equal loads.
 constexpr double kLoadJitter = 0.05;
@@ -53,7 +55,7 @@ bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
 bool IsReplicaServing(const CatalogView& catalog, ReplicaId id) {
   const proto::TitleRecord* title = catalog.FindByReplica(id);
   const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
-  return replica != nullptr && IsServing(*replica);
+  return replica != nullptr && TakesStreams(*replica);
 }
 
 }  // namespace
@@ -62,7 +64,7 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
   const auto is_usable = [&](const auto& covered) {
     return IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
   };
-  const auto is_serving = [](const proto::ReplicaRecord* replica) { return replica != nullptr && IsServing(*replica); };
+  const auto is_serving = [](const proto::ReplicaRecord* replica) { return replica != nullptr && TakesStreams(*replica); };
   return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable) &&
          std::ranges::all_of(ListTrackReplicas(*catalog.FindByReplica(ReplicaId{ticket.replica_id()}), ticket),
                              is_serving);
@@ -184,9 +186,10 @@ Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord 
   GroupLoads loads;
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const GroupIndex group = replica.info().group();
-    if (IsServing(replica) && !loads.contains(group)) loads[group] = GetLoadScore(group);
+    if (TakesStreams(replica) && !loads.contains(group)) loads[group] = GetLoadScore(group);
   }
   Candidates candidates{.is_partial = may_be_partial && loads.size() > kPreferredGroupCount};
+  for (const auto& [group, load] : loads) candidates.groups.push_back(group);
   if (candidates.is_partial) {
     std::vector<std::pair<GroupIndex, double>> lowest_loads(kPreferredGroupCount);
     const auto get_load = [](const auto& entry) { return entry.second; };
@@ -241,6 +244,7 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
   Operation operation;
   proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = record).mutable_ticket();
   std::optional<Error> refusal;
+  const TimePoint copy_deadline = context_.loop.Now() + kMaxCopyWait;
   while (true) {
     // 1. Try the next candidate, with an epoch above those of the earlier ones.
     const uint64_t epoch = GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime());
@@ -279,6 +283,15 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
     }
     // A playback keeps its renditions for the whole film, so only a lasting cause may cost it one.
     if (!IsLastingError(ticket.group(), error)) KeepRendition(ticket.rendition(), candidates);
+
+    // 4. Before the stream is refused or gets a lower rendition, ask for a copy in another group.
+    if (refusal && ticket.rendition() == highest_rendition && context_.loop.Now() < copy_deadline &&
+        (candidates.empty() || candidates.front().rendition() != highest_rendition)) {
+      const Result<> opened = co_await copy_requester_.RequestCopy(ticket, listed->groups);
+      if (opened) listed = co_await ListCandidates(record, may_downgrade, /*may_be_partial=*/false);
+      if (!listed) co_return ForwardError(listed);
+      if (opened) candidates = std::move(listed->tickets);
+    }
     if (candidates.empty()) co_return std::unexpected(refusal.value_or(error));
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/task.h"
+#include "headend/streams/copy_requester.h"
 #include "headend/streams/group_claims.h"
 #include "headend/streams/peer_monitor.h"
 #include "protocol/stream_operation.pb.h"
@@ -28,6 +29,7 @@ class StreamRouter {
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
   // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down; a short outage
   // of a higher one is an error.
+  // If all refuse a crowd, it waits for a partial copy in another group.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
   // `guard` may be empty only for a stream that has no id yet.
   Task<proto::StreamRecord> ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard);
@@ -47,6 +49,7 @@ class StreamRouter {
   struct Candidates {
     std::vector<proto::Ticket> tickets;  // In the order in which to try them; at least one.
     bool is_partial = false;             // Only the least loaded groups were considered.
+    std::vector<GroupIndex> groups;  // All that take streams of the title.
   };
 
   // A ticket for each group and rendition of a widely copied title takes milliseconds, which `may_be_partial` avoids.
@@ -63,6 +66,7 @@ class StreamRouter {
   const GroupClaims& claims_;
   proto::Topology topology_;
   Executor execute_locally_;
+  CopyRequester copy_requester_{context_};
   std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
   Duration incomplete_duration_{};                   // Of the catalog.
   std::unique_ptr<Timer> outage_timer_;

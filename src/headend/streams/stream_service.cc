@@ -124,6 +124,11 @@ class StreamServiceImpl final : public StreamService {
     return group->admission.GetReplicaPins(replica);
   }
 
+  std::optional<FeedCapacity> GetFeedCapacity(GroupIndex index) override {
+    const OwnedGroup* group = FindRecoveredGroup(index);
+    return group == nullptr ? std::nullopt : std::optional(group->admission.GetFeedCapacity());
+  }
+
  private:
   OwnedGroup* FindRecoveredGroup(GroupIndex index) {
     const auto group = groups_.find(index);

@@ -66,8 +66,8 @@ class GatewayTransfers::Transfer final : private UnitResponder {
       co_return MakeError(ErrorCode::kDataLoss, "{}", replica.error().message);
     if (!replica) co_return ForwardError(replica);
     if (request.track().empty()) {
-      if (!owner_.markers_.IsCommitted(*id))
-        co_return MakeError(ErrorCode::kUnavailable, "replica {} has no commit marker here", FormatId(*id));
+      if (!owner_.markers_.IsPlayable(*id))
+        co_return MakeError(ErrorCode::kUnavailable, "replica {} has no marker here", FormatId(*id));
       co_return owner_.markers_.FindMarker(*id)->title().SerializeAsString();
     }
     proto::TrackManifest manifest;

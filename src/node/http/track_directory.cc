@@ -32,14 +32,14 @@ Result<TrackDirectory::Track> TrackDirectory::FindTrack(const proto::Ticket& tic
     return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover track {}", FormatTrackName(name));
   if (indexed_digest_ != markers_.digest()) RebuildIndex();
   if (const Track* track = FindIndexedTrack(ticket, name)) return *track;
-  return MakeError(ErrorCode::kUnavailable, "this node has no commit marker of track {}", FormatTrackName(name));
+  return MakeError(ErrorCode::kUnavailable, "this node has no marker of track {}", FormatTrackName(name));
 }
 
 const TrackDirectory::Track* TrackDirectory::FindIndexedTrack(const proto::Ticket& ticket,
                                                               const TrackName& name) const {
   const auto [begin, end] = tracks_.equal_range({ticket.title_id(), ticket.seed()});
   for (const Track& track : std::ranges::subrange(begin, end) | std::views::values) {
-    if (IsCoveredTrack(ticket, name, track.index, track.track_id) && markers_.IsCommitted(track.replica)) return &track;
+    if (IsCoveredTrack(ticket, name, track.index, track.track_id) && markers_.IsPlayable(track.replica)) return &track;
   }
   return nullptr;
 }
@@ -49,7 +49,7 @@ void TrackDirectory::RebuildIndex() {
   tracks_.clear();
   for (const auto& [id, marker] : markers_.markers()) {
     const uint32_t index = marker.replica().track();
-    if (!IsCommitMarker(marker) || std::cmp_greater_equal(index, marker.title().tracks_size())) continue;
+    if (IsTombstone(marker) || std::cmp_greater_equal(index, marker.title().tracks_size())) continue;
     const proto::TrackInfo& info = marker.title().tracks(static_cast<int>(index));
     tracks_.emplace(CopyKey{marker.title().title_id(), marker.replica().seed()},
                     Track{info.track_id(), index, id, info.kind() == proto::TrackInfo::VIDEO});

@@ -33,7 +33,7 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
       piece_reader_(context, store, disk_scheduler_),
       chain_executor_(context, membership, store, piece_reader_, disk_scheduler_, egress_) {}
 
-void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) {
+void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, IoPriority priority, Completion<Buffer> done) {
   piece_reader_.Read(
       {.replica = std::move(replica), .piece = piece, .priority = GetPriority(priority), .is_file_only = true},
       lifetime_, [done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
@@ -88,7 +88,7 @@ Task<Buffer> DataPath::ComputeBatch(ReplicaHandle replica, std::vector<PieceId> 
   co_return std::unexpected(selector.error());
 }
 
-void DataPath::SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) {
+void DataPath::SendReply(RpcResponder responder, Buffer payload, IoPriority priority, Callback<> on_sent) {
   const auto send_slice = [responder = std::move(responder), payload](size_t offset, size_t length) {
     responder.Reply(proto::Empty(), payload.Slice(offset, length), payload.size() - offset - length);
   };
@@ -99,8 +99,9 @@ void DataPath::AcquireDisk(size_t byte_count, BackgroundClass priority, Callback
   disk_scheduler_.Acquire(byte_count, GetPriority(priority), std::move(on_granted));
 }
 
-Priority DataPath::GetPriority(BackgroundClass background_class) const {
-  return {background_class == BackgroundClass::kRebuild ? WorkClass::kRebuild : WorkClass::kIdle, loop_.Now()};
+Priority DataPath::GetPriority(const IoPriority& priority) const {
+  if (const auto* viewer_priority = std::get_if<Priority>(&priority)) return *viewer_priority;
+  return {std::get<BackgroundClass>(priority) == BackgroundClass::kRebuild ? WorkClass::kRebuild : WorkClass::kIdle, loop_.Now()};
 }
 
 }  // namespace stripecast

@@ -15,15 +15,15 @@ class DataPath final : public BackgroundIo {
   PieceReader& piece_reader() { return piece_reader_; }
   ChainExecutor& chain_executor() { return chain_executor_; }
 
-  void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
+  void ReadPiece(ReplicaHandle replica, PieceId piece, IoPriority priority, Completion<Buffer> done) override;
   Task<Buffer> ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options) override;
-  void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) override;
+  void SendReply(RpcResponder responder, Buffer payload, IoPriority priority, Callback<> on_sent) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
 
  private:
   // Runs chains until one succeeds or no plan avoids the slots that have failed.
   Task<Buffer> ComputeBatch(ReplicaHandle replica, std::vector<PieceId> pieces, ChainOptions options);
-  [[nodiscard]] Priority GetPriority(BackgroundClass background_class) const;
+  [[nodiscard]] Priority GetPriority(const IoPriority& priority) const;
 
   EventLoop& loop_;
   const Membership& membership_;

@@ -10,6 +10,7 @@ namespace stripecast {
 
 // Reads this node's pieces into private memory and verifies them against the checksums taken at ingest. Everything that
 // a node sends comes through here. Until a damaged piece is repaired, it is read from a former holder of the slot.
+// A piece that a partial replica lacks is read from its source.
 //
 // A degraded stream needs a surviving unit twice: for a partial XOR, and a few seconds later to play it. The unit cache
 // holds it in between, unless the page cache had it anyway. Not thread-safe.
@@ -33,6 +34,7 @@ class PieceReader {
   using CacheKey = std::pair<ReplicaId, PieceId>;
   using CacheEntries = std::list<std::pair<CacheKey, ChecksummedBuffer>>;
 
+  DiskScheduler::OperationId ReadPartialReplica(const Request& request, PartialReplica& partial, Completion<ChecksummedBuffer> done);
   Result<ChecksummedBuffer> VerifyRead(const Request& request, Result<DiskRead> read);
   Task<> ReadFromFormerHolders(Request request, Error local_error, Completion<ChecksummedBuffer> done);
   void AddToCache(const CacheKey& key, const ChecksummedBuffer& data);
@@ -47,6 +49,7 @@ class PieceReader {
   prometheus::Gauge& cached_bytes_;
   prometheus::Counter& cache_hits_;
   prometheus::Counter& read_failures_;
+  Lifetime lifetime_;
   TaskGroup fallbacks_;
 };
 

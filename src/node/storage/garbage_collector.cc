@@ -21,7 +21,7 @@ void GarbageCollector::CollectAllReplicas() {
   for (const auto& [file, size] : context_.directory.file_sizes()) {
     QueueIfGarbage(file);
     if (unmarked_replicas_.size() < kMaxUnmarkedReplicaCount &&
-        context_.marker_log.FindMarker(file.key.id) == nullptr && context_.store.CheckKey(file.key)) {
+        !context_.marker_log.HasFinalMarker(file.key.id) && context_.store.CheckKey(file.key)) {
       unmarked_replicas_.insert(file.key.id);
     }
   }

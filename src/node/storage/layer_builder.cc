@@ -23,6 +23,12 @@ size_t ComputeWindowBytes(const NodeOptions& options) {
                     kMaxWindowBytes);
 }
 
+Task<> FetchAndWrite(const PieceSource& source, LayerWriter& writer, const LayerBuilder::Batch& batch) {
+  const auto pieces = co_await source(batch.pieces);
+  if (!pieces) co_return ForwardError(pieces);
+  co_return co_await writer.WriteRange(batch.offset, *pieces);
+}
+
 }  // namespace
 
 LayerBuilder::LayerBuilder(const StorageContext& context, BackgroundClass priority, Callback<size_t> on_written)
@@ -34,13 +40,21 @@ LayerBuilder::LayerBuilder(const StorageContext& context, BackgroundClass priori
 
 Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, layer))) co_return {};
-  const std::vector<Batch> batches = SplitIntoBatches(*replica, layer);
   LayerWriter writer(context_, replica->key, layer, priority_);
+  const auto transfer = TransferLayer(replica, layer, [](const Batch&) {}, std::bind_front(FetchAndWrite, std::cref(source), std::ref(writer)));
+  auto built = co_await transfer;
+  if (built) built = co_await writer.FinishLayer();
+  co_return built;
+}
 
+Task<> LayerBuilder::TransferLayer(ReplicaHandle replica, uint32_t layer, std::function<void(const Batch&)> on_kept, BatchTransfer transfer) {
+  const std::vector<Batch> batches = SplitIntoBatches(*replica, layer);
+  const ReplicaFile partial_file{replica->key, FileKind::kPartialLayer, layer};
   auto batch = batches.begin();
-  for (; batch != batches.end() && context_.directory.HasFile(writer.partial_file()); ++batch) {
-    const auto verified = co_await VerifyWrittenBatch(*replica, *batch, writer.partial_file());
+  for (; batch != batches.end() && context_.directory.HasFile(partial_file); ++batch) {
+    const auto verified = co_await VerifyWrittenBatch(*replica, *batch, partial_file);
     if (!verified) break;
+    on_kept(*batch);
   }
 
   TaskGroup transfers;
@@ -48,11 +62,9 @@ Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const Pie
     const size_t min_weight = window_bytes_ * batch->pieces.size() / kMaxWindowPieceCount;
     const size_t weight = std::clamp(batch->length, min_weight, window_bytes_ / kMinWindowBatchCount);
     auto permit = co_await window_.Acquire(weight);
-    transfers.AddTask(TransferBatch(*batch, source, writer, std::move(*permit)));
+    transfers.AddTask(TransferBatch(*batch, transfer, std::move(*permit)));
   }
-  auto built = co_await transfers.WaitForResult();
-  if (built) built = co_await writer.FinishLayer();
-  co_return built;
+  co_return co_await transfers.WaitForResult();
 }
 
 Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots) {
@@ -91,11 +103,8 @@ Task<> LayerBuilder::VerifyWrittenBatch(const ReplicaLayout& replica, const Batc
   co_return VerifyPieces(replica.manifest, replica.map, batch.pieces, read->data.buffer.span());
 }
 
-Task<> LayerBuilder::TransferBatch(const Batch& batch, const PieceSource& source, LayerWriter& writer,
-                                   [[maybe_unused]] Permit permit) {
-  const auto pieces = co_await source(batch.pieces);
-  if (!pieces) co_return ForwardError(pieces);
-  auto written = co_await writer.WriteRange(batch.offset, *pieces);
+Task<> LayerBuilder::TransferBatch(const Batch& batch, const BatchTransfer& transfer, [[maybe_unused]] Permit permit) {
+  auto written = co_await transfer(batch);
   if (written) on_written_(batch.length);
   co_return written;
 }

@@ -10,8 +10,6 @@ class LayerWriter {
  public:
   LayerWriter(const StorageContext& context, ReplicaKey key, uint32_t layer, BackgroundClass priority);
 
-  [[nodiscard]] const ReplicaFile& partial_file() const { return partial_file_; }
-
   // Calls run one at a time, in order. After a failure, every later call fails.
   Task<> WriteRange(uint64_t offset, Buffer data);
   // Makes the layer durable under its final name.

@@ -75,6 +75,16 @@ bool MarkerLog::IsCommitted(ReplicaId id) const {
   return marker != nullptr && IsCommitMarker(*marker);
 }
 
+bool MarkerLog::HasFinalMarker(ReplicaId id) const {
+  const proto::ReplicaMarker* marker = FindMarker(id);
+  return marker != nullptr && !IsPartialMarker(*marker);
+}
+
+bool MarkerLog::IsPlayable(ReplicaId id) const {
+  const proto::ReplicaMarker* marker = FindMarker(id);
+  return marker != nullptr && !IsTombstone(*marker);
+}
+
 void MarkerLog::EraseOtherGroups(GroupIndex group) {
   std::erase_if(markers_, [this, group](const auto& entry) {
     if (entry.second.replica().group() == group) return false;

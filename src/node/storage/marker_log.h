@@ -27,6 +27,10 @@ class MarkerLog {
   // Returns null if the replica has no marker.
   [[nodiscard]] const proto::ReplicaMarker* FindMarker(ReplicaId id) const;
   [[nodiscard]] bool IsCommitted(ReplicaId id) const;
+  // Returns whether the replica has a commit marker or a tombstone.
+  [[nodiscard]] bool HasFinalMarker(ReplicaId id) const;
+  // Returns whether it has a commit marker or a partial marker.
+  [[nodiscard]] bool IsPlayable(ReplicaId id) const;
 
   // Two logs with the same digest have no marker to merge from each other.
   [[nodiscard]] uint64_t digest() const { return digest_; }

@@ -108,7 +108,7 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
     listed_state->set_sequence(is_same_catalog ? std::min(listed_state->sequence(), page->listed_state().sequence())
                                                : 0);
     const auto is_known = [this](uint64_t id) {
-      return context_.marker_log.FindMarker(ReplicaId{id}) != nullptr || context_.store.HasReplica(ReplicaId{id});
+      return context_.marker_log.HasFinalMarker(ReplicaId{id}) || context_.store.HasReplica(ReplicaId{id});
     };
     if (!std::ranges::all_of(page->withheld_replica_ids(), is_known)) listing.is_complete = false;
     for (int index = 0; index < page->markers_size(); ++index) {

@@ -82,9 +82,17 @@ Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder re
                         request.pieces_size(), length, kMaxReadPieceCount, kRpcLimits.max_payload_length);
   }
 
-  const BackgroundClass priority = request.is_for_rebuild() ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
+  IoPriority priority = request.is_for_rebuild() ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
   Semaphore& window = request.is_for_rebuild() ? rebuild_window_ : idle_window_;
-  const auto permit = co_await window.Acquire(length);
+  Result<Permit> permit;
+  if (request.has_viewer_priority()) {
+    const proto::HopPriority& hop = request.viewer_priority();
+    priority = Priority{std::min(static_cast<WorkClass>(hop.work_class()), WorkClass::kIdle),
+                        context_.loop.Now() + Duration(hop.time_to_deadline_us()), hop.admission_unix_us()};
+  } else if (context_.store.FindPartialReplica((*replica)->id) == nullptr) {
+    // A read of a partial replica waits for another group, whose own window may be waiting for this one.
+    permit = co_await window.Acquire(length);
+  }
   std::vector<Task<Buffer>> reads;
   for (const uint64_t code : request.pieces()) {
     reads.push_back(ReadOrReconstructPiece(*replica, PieceId::Decode(code), priority));
@@ -96,8 +104,8 @@ Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder re
   co_return {};
 }
 
-Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
-  if (context_.store.LocatePiece(*replica, piece)) {
+Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, IoPriority priority) {
+  if (context_.store.LocatePiece(*replica, piece) || context_.store.FindPartialReplica(*replica, piece) != nullptr) {
     auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
     if (!bytes) bytes = co_await context_.store.ReadFromFormerHolders(replica, piece, nullptr);
     if (bytes) co_return bytes;

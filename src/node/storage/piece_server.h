@@ -19,7 +19,7 @@ class PieceServer {
   // Both reply only on success.
   Task<> SendPieces(proto::ReadPiecesRequest request, RpcResponder responder);
   Task<> SendLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder);
-  Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
+  Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, IoPriority priority);
 
   const StorageContext& context_;
   // Bound the bytes of the responses that are being assembled, for each class.

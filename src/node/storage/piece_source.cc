@@ -43,7 +43,7 @@ Task<Buffer> ReadFromFormerHolder(RpcClient& client, ReplicaHandle replica, std:
 
 // Each round reads one unit of every piece, so that it needs no more memory than the result.
 Task<Buffer> ComputeFromUnits(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica,
-                              std::vector<PieceId> pieces) {
+                              std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read) {
   const StripeMap& map = replica->map;
   std::vector<Buffer> sums;
   for (const PieceId piece : pieces)
@@ -57,7 +57,7 @@ Task<Buffer> ComputeFromUnits(std::shared_ptr<ReplicaReader> reader, ReplicaHand
       units.push_back(PieceId::ForUnit(covered.begin + offset));
       piece_indexes.push_back(index);
     }
-    const auto bytes = co_await reader->ReadPieces(replica->manifest, units);
+    const auto bytes = co_await reader->ReadPieces(replica->manifest, units, viewer_read);
     if (!bytes) co_return ForwardError(bytes);
     for (size_t i = 0; i < units.size(); ++i) {
       AddScaledBytes(map.GetCoefficient(pieces[piece_indexes[i]].kind, units[i].index), (*bytes)[i].span(),
@@ -94,17 +94,22 @@ PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica) {
   };
 }
 
+Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read) {
+  // The contents of a piece depend on the scheme, and those of a mirror parity on the kind of layers, but not on the
+  // seed.
+  const proto::ReplicaInfo& source = reader->location().replica();
+  const bool has_mirrors = source.has_compact_layers() != replica->map.tail_layer_masks.empty();
+  if (GetErasureScheme(source) != replica->map.scheme || (pieces.front().layer > 0 && !has_mirrors))
+    co_return co_await ComputeFromUnits(reader, replica, pieces, viewer_read);
+  co_return co_await ConcatenatePieces(reader->ReadPieces(replica->manifest, pieces, viewer_read));
+}
+
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,
                                const proto::ReplicaLocation& location, BackgroundClass priority) {
   const auto reader = std::make_shared<ReplicaReader>(context.runtime.loop, context.rpc_client, location,
                                                       priority == BackgroundClass::kRebuild);
-  // The contents of a piece depend on the scheme, and those of a mirror parity on the kind of layers, but not on the
-  // seed.
-  const bool has_parities = GetErasureScheme(location.replica()) == replica->map.scheme;
-  const bool has_mirrors = location.replica().has_compact_layers() != replica->map.tail_layer_masks.empty();
-  return [reader, has_parities, has_mirrors, replica = std::move(replica)](const std::vector<PieceId>& pieces) {
-    if (!has_parities || (pieces.front().layer > 0 && !has_mirrors)) return ComputeFromUnits(reader, replica, pieces);
-    return ConcatenatePieces(reader->ReadPieces(replica->manifest, pieces));
+  return [reader, replica = std::move(replica)](const std::vector<PieceId>& pieces) {
+    return ReadRemotePieces(reader, replica, pieces, std::nullopt);
   };
 }
 

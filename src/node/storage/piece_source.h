@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "node/storage/background_io.h"
-#include "protocol/catalog_api.pb.h"
+#include "protocol/replica_reader.h"
 
 namespace stripecast {
 
@@ -21,8 +21,11 @@ PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica);
 // Reads consecutive pieces from the disk of the node at `address`, which held the slot of `replica` before.
 PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle replica, std::string address);
 
-// Reads pieces from `location`, which has the rendition of `replica` in any layout. A parity that it does not have is
-// computed here from its units.
+// Reads pieces of one layer from the replica of `reader`, which has the rendition of `replica` in any layout. A parity
+// that it does not have is computed here from its units.
+Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read);
+
+// Uses ReadRemotePieces.
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,
                                const proto::ReplicaLocation& location, BackgroundClass priority);
 

@@ -4,7 +4,7 @@
 
 #include "base/sha256.h"
 #include "io/loop_tasks.h"
-#include "node/storage/piece_source.h"
+#include "node/storage/partial_replica.h"
 #include "protocol/replica_reader.h"
 #include "protocol/storage.pb.h"
 #include "rpc/rpc_tasks.h"
@@ -67,6 +67,7 @@ void ReplicaStore::LoadReplica(ReplicaId id, Completion<ReplicaHandle> done) {
   const auto key = GetKey(id);
   if (!key) return PostResult(loop_, std::move(done), ForwardError(key));
   if (!HasReplica(id)) {
+    if (const PartialReplica* partial = FindPartialReplica(id)) return PostResult(loop_, std::move(done), partial->layout());
     return PostResult(loop_, std::move(done),
                       MakeError(ErrorCode::kUnavailable, "slot {} of group {} does not hold replica {} yet", key->slot,
                                 key->group, FormatId(id)));
@@ -220,6 +221,21 @@ Result<PieceLocation> ReplicaStore::LocatePiece(const ReplicaLayout& replica, Pi
                      replica.key.slot, replica.key.group, piece.Encode(), FormatId(replica.id));
   }
   return PieceLocation{file.GetPath(), replica.GetPieceOffset(piece)};
+}
+
+PartialReplica* ReplicaStore::FindPartialReplica(ReplicaId id) const {
+  const auto entry = partial_replicas_.find(id);
+  return entry != partial_replicas_.end() && CheckKey(entry->second->layout()->key) ? entry->second : nullptr;
+}
+
+PartialReplica* ReplicaStore::FindPartialReplica(const ReplicaLayout& replica, PieceId piece) const {
+  const bool is_own_piece = CheckKey(replica.key) && piece.layer == 0 && replica.map.IsValidPiece(piece) && replica.map.GetSlot(piece) == replica.key.slot;
+  return is_own_piece ? FindPartialReplica(replica.id) : nullptr;
+}
+
+void ReplicaStore::SetPartialReplica(ReplicaId id, PartialReplica* replica) {
+  partial_replicas_.erase(id);
+  if (replica != nullptr) partial_replicas_[id] = replica;
 }
 
 uint32_t ReplicaStore::GetMirrorLevel(ReplicaId id) const {

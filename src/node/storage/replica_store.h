@@ -15,6 +15,8 @@
 
 namespace stripecast {
 
+class PartialReplica;
+
 struct PieceLocation {
   std::string path;
   uint64_t offset = 0;
@@ -35,7 +37,7 @@ class ReplicaStore {
   // Loads the directory and the marker log. Call once, and wait for the completion before any other call.
   void Recover(Completion<> done);
 
-  // Loads a replica whose files for this node's current slot are complete. Concurrent callers share one copy, which
+  // Loads a replica that is partial, or whose files for this node's slot are complete. Concurrent callers share one copy, which
   // stays in memory while a handle exists. Fails with kNotFound after a tombstone, and otherwise with kUnavailable.
   void LoadReplica(ReplicaId id, Completion<ReplicaHandle> done);
   // LoadReplica for coroutines.
@@ -43,6 +45,9 @@ class ReplicaStore {
 
   // Fails if the piece is not stored here. Needs no disk access.
   [[nodiscard]] Result<PieceLocation> LocatePiece(const ReplicaLayout& replica, PieceId piece) const;
+  // Each returns null unless the replica is being copied to this node; the second also unless that includes `piece`.
+  [[nodiscard]] PartialReplica* FindPartialReplica(ReplicaId id) const;
+  [[nodiscard]] PartialReplica* FindPartialReplica(const ReplicaLayout& replica, PieceId piece) const;
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
@@ -75,6 +80,9 @@ class ReplicaStore {
   // The predicate takes the arguments of IsLost, and returns whether the latest attempt has failed in that way.
   using LossPredicate = std::function<bool(ReplicaId, std::optional<PieceId>)>;
   void SetLossPredicate(LossPredicate predicate) { has_recovery_failed_ = std::move(predicate); }
+
+  // For PartialReplica. Null removes the entry.
+  void SetPartialReplica(ReplicaId id, PartialReplica* replica);
 
   // Returns the key for the current slot. Fails if the node holds no slot or the replica has a tombstone.
   [[nodiscard]] Result<ReplicaKey> GetKey(ReplicaId id) const;
@@ -123,6 +131,7 @@ class ReplicaStore {
   MarkerLog& marker_log_;
   LayoutCache cache_;
   std::map<ReplicaKey, std::vector<Completion<ReplicaHandle>>> pending_loads_;
+  std::map<ReplicaId, PartialReplica*> partial_replicas_;
   std::map<ReplicaId, Semaphore> replica_locks_;
   Semaphore manifest_repair_lock_;
   std::map<FileKind, Semaphore> flag_locks_;

@@ -74,7 +74,7 @@ class StorageServiceImpl final : public StorageService {
           std::max<uint64_t>(status.rebuild_failure_ms(), context_.store.GetRepairFailureDuration() / 1ms));
     }
     for (const ReplicaId id : collector_.unmarked_replicas()) {
-      if (context_.marker_log.FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
+      if (!context_.marker_log.HasFinalMarker(id)) status.add_unmarked_replica_ids(std::to_underlying(id));
     }
     for (const ReplicaFile& flag : directory.flags()) {
       if (flag.kind == FileKind::kDamageFlag && context_.store.CheckKey(flag.key) &&
@@ -213,13 +213,17 @@ class StorageServiceImpl final : public StorageService {
 
   void UpdateAssignment() {
     const auto slot = context_.membership.GetSlot();
-    if (!slot) return slot_state_.reset();
+    if (!slot) {
+      if (slot_state_) replicator_.ReconcileCopies();
+      return slot_state_.reset();
+    }
     const proto::GroupConfig& group = context_.membership.GetGroupConfig();
     const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
     ReconsiderLossesIfSourcesChanged();
     if (slot_state_ && slot_state_->assignment == assignment) return;
     slot_state_.emplace(assignment, context_, scrubber_);
     slot_state_->marker_sync.emplace(context_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
+    replicator_.ReconcileCopies();
     collector_.CollectAllReplicas();
     scrubber_.QueueInitialVerifications();
   }
@@ -235,6 +239,7 @@ class StorageServiceImpl final : public StorageService {
 
   void ApplyMarker(const proto::ReplicaMarker& marker) {
     context_.marker_log.MergeMarker(marker);
+    replicator_.ReconcileCopy(GetReplicaId(marker));
     slot_state_->rebuilder.QueueMissingLayers(GetReplicaId(marker), 0);
     if (IsTombstone(marker)) uploads_.ExpireUploads();
     collector_.CollectReplica(GetReplicaId(marker));
@@ -304,6 +309,7 @@ class StorageServiceImpl final : public StorageService {
   }
 
   void ApplyAllMarkers(const MarkerSync::Popularities& popularities) {
+    replicator_.ReconcileCopies();
     collector_.CollectAllReplicas();
     for (const auto& [id, marker] : context_.marker_log.markers()) {
       const auto popularity = popularities.find(id);
