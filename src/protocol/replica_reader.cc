@@ -79,7 +79,8 @@ Task<Buffer> ReplicaReader::FetchManifest(std::string manifest_sha256) {
                       request.replica_id(), last_error);
 }
 
-Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces, const std::optional<ViewerRead>& viewer_read) {
+Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces,
+                                                    const std::optional<ViewerRead>& viewer_read) {
   if (map_.unit_count == 0) map_ = CreateStripeMap(location_.replica(), manifest);
   std::map<SlotIndex, std::vector<size_t>> indexes_by_slot;
   for (size_t index = 0; index < pieces.size(); ++index) indexes_by_slot[map_.GetSlot(pieces[index])].push_back(index);
@@ -104,7 +105,8 @@ Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, st
   co_return buffers;
 }
 
-Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces, std::optional<ViewerRead> viewer_read) {
+Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces,
+                                             std::optional<ViewerRead> viewer_read) {
   proto::ReadPiecesRequest request;
   request.set_replica_id(location_.replica().replica_id());
   request.set_is_for_rebuild(is_for_rebuild_);
@@ -125,11 +127,12 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
     const auto wakeup = CallAsync([&](Callback<> on_expiry) { timer = loop_.CreateTimer(std::move(on_expiry)); });
     if (count < senders.size()) {
       if (viewer_read && viewer_read->is_hedged) timer->StartAfter(kHedgeDelay);
-      attempts.AddTask(ReportCompletion(ReadFromSender(manifest, senders[count], request, pieces), [&, count](Result<Buffer> bytes) {
-        is_first_answered |= count == 0;
-        if (!result) result = std::move(bytes);
-        timer->StartAfter(0s);
-      }));
+      attempts.AddTask(
+          ReportCompletion(ReadFromSender(manifest, senders[count], request, pieces), [&, count](Result<Buffer> bytes) {
+            is_first_answered |= count == 0;
+            if (!result) result = std::move(bytes);
+            timer->StartAfter(0s);
+          }));
     }
     co_await wakeup;
   }
@@ -140,7 +143,9 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
                       location_.group().group(), map_.GetCoveredUnits(pieces.front()).begin, result.error().message);
 }
 
-Task<Buffer> ReplicaReader::ReadFromSender(const Manifest& manifest, SlotIndex sender, const proto::ReadPiecesRequest& request, const std::vector<PieceId>& pieces) {
+Task<Buffer> ReplicaReader::ReadFromSender(const Manifest& manifest, SlotIndex sender,
+                                           const proto::ReadPiecesRequest& request,
+                                           const std::vector<PieceId>& pieces) {
   uint64_t length = 0;
   for (const PieceId piece : pieces) length += GetPieceLength(manifest, map_, piece);
   const Duration timeout = kReadTimeout + std::chrono::seconds(length / kMinBytesPerSecond);

@@ -55,13 +55,16 @@ class ReplicaReader {
   // Returns the serialized manifest from the first node whose copy has the digest `manifest_sha256`.
   Task<Buffer> FetchManifest(std::string manifest_sha256);
   // Returns `pieces` in order, verified against `manifest`. They must fit in one RPC response.
-  Task<std::vector<Buffer>> ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces, const std::optional<ViewerRead>& viewer_read = std::nullopt);
+  Task<std::vector<Buffer>> ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces,
+                                       const std::optional<ViewerRead>& viewer_read = std::nullopt);
 
  private:
   // Returns every slot in the order in which to ask them; `preferred_slot` is first unless it is avoided.
   std::vector<SlotIndex> OrderSlots(SlotIndex preferred_slot);
-  Task<Buffer> ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces, std::optional<ViewerRead> viewer_read);
-  Task<Buffer> ReadFromSender(const Manifest& manifest, SlotIndex sender, const proto::ReadPiecesRequest& request, const std::vector<PieceId>& pieces);
+  Task<Buffer> ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces,
+                                std::optional<ViewerRead> viewer_read);
+  Task<Buffer> ReadFromSender(const Manifest& manifest, SlotIndex sender, const proto::ReadPiecesRequest& request,
+                              const std::vector<PieceId>& pieces);
 
   EventLoop& loop_;
   RpcClient& client_;

@@ -62,7 +62,8 @@ double GetStreamShare(const GroupResources& resources, Resource resource) {
 // A read-through has neither a prefix XOR nor mirror layers.
 double GetFeedCost(const GroupResources& resources) { return GetProfileCost(resources.GetLayout(), {}).transfer_count; }
 
-// Returns the share of a survivor's `resource` that `load` and the feeds take, plus `deviation_count` times the root of `variance`.
+// Returns the share of a survivor's `resource` that `load` and the feeds take, plus `deviation_count` times the root of
+// `variance`.
 double ComputeSurvivorShare(const GroupResources& resources, Resource resource, const StreamLoad& load,
                             double deviation_count, double variance) {
   const double capacity = GetSurvivorCount(resources) * GetNodeRate(resources, resource);

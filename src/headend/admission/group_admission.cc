@@ -104,19 +104,21 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);
   const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, replica_id);
   const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket);
-  if (replica == nullptr || rendition == nullptr || !TakesStreams(*replica) ||
-      replica->info().group() != group_) {
+  if (replica == nullptr || rendition == nullptr || !TakesStreams(*replica) || replica->info().group() != group_) {
     return done(MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(replica_id)));
   }
-  if (const GroupView* source = context_.cluster.FindGroup(replica->write().feed().source_group()); IsPartial(*replica) && (source == nullptr || !source->IsReadable())) {
-    return done(MakeError(ErrorCode::kUnavailable, "the source of partial replica {} is not readable", FormatId(replica_id)));
+  if (const GroupView* source = context_.cluster.FindGroup(replica->write().feed().source_group());
+      IsPartial(*replica) && (source == nullptr || !source->IsReadable())) {
+    return done(
+        MakeError(ErrorCode::kUnavailable, "the source of partial replica {} is not readable", FormatId(replica_id)));
   }
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
   // A copy gets only idle capacity, so the group keeps some for as long as viewers ask for a title that is being
   // copied. A partial copy has its feed instead.
-  if (std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy) && !IsPartial(copy); })) {
+  if (std::ranges::any_of(title->replicas(),
+                          [](const auto& copy) { return IsCopying(copy) && !IsMove(copy) && !IsPartial(copy); })) {
     copy_reserve_end_time_ = context_.loop.Now() + kCopyReserveDuration;
   }
   GroupResources resources = GetResources();
@@ -224,7 +226,8 @@ bool GroupAdmission::FitsInFeed(const Reservation& reservation) const {
   double rate = reservation.profile.bits_per_second * (1 - replica.write().feed().filled_share());
   for (const proto::ReplicaRecord& other : title.replicas()) {
     if (!IsPartial(other)) continue;
-    if (const auto usage = table_.replicas().find(GetReplicaId(other)); usage != table_.replicas().end()) rate += usage->second.bits_per_second * (1 - other.write().feed().filled_share());
+    if (const auto usage = table_.replicas().find(GetReplicaId(other)); usage != table_.replicas().end())
+      rate += usage->second.bits_per_second * (1 - other.write().feed().filled_share());
   }
   return rate <= static_cast<double>(replica.write().feed().bits_per_second());
 }

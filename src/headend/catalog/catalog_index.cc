@@ -134,7 +134,8 @@ void CatalogIndex::CountBytes(const proto::TitleRecord& title, int sign) {
   std::set<std::tuple<uint64_t, GroupIndex, GroupIndex>> feeds;
   for (const auto& replica : title.replicas()) {
     const proto::CopyFeed& feed = replica.write().feed();
-    if (IsPartial(replica) && feed.filled_share() < 1 && feeds.emplace(replica.version(), replica.info().group(), feed.source_group()).second) {
+    if (IsPartial(replica) && feed.filled_share() < 1 &&
+        feeds.emplace(replica.version(), replica.info().group(), feed.source_group()).second) {
       FeedRates& rates = groups_[feed.source_group()].feed_rates;
       if ((rates[replica.info().group()] += sign * feed.bits_per_second()) == 0) rates.erase(replica.info().group());
     }

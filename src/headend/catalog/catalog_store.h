@@ -89,7 +89,9 @@ class CatalogStore final : public CatalogView {
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId id) const override {
     return index_.FindByReplica(id);
   }
-  [[nodiscard]] FeedRates GetFeedRates(GroupIndex source_group) const override { return index_.GetGroupContents(source_group).feed_rates; }
+  [[nodiscard]] FeedRates GetFeedRates(GroupIndex source_group) const override {
+    return index_.GetGroupContents(source_group).feed_rates;
+  }
   [[nodiscard]] Result<> CheckComplete() const override;
   [[nodiscard]] Result<> CheckAllTitlesAreKnown() const override;
   [[nodiscard]] Result<> CheckTitleIsCurrent(const proto::TitleRecord& title) const override;

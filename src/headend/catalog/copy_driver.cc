@@ -27,17 +27,21 @@ struct ReplicaStep {
 };
 
 // A partial replica keeps its source, whose group has reserved its feed, unless only another one is intact.
-Result<proto::CopyReplicaRequest> MakeRequest(const CatalogContext& context, const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group) {
+Result<proto::CopyReplicaRequest> MakeRequest(const CatalogContext& context, const proto::TitleRecord& title,
+                                              const proto::ReplicaRecord& replica, const GroupView& group) {
   auto sources = context.RankReplicas(title, replica.version(), GetPartIndex(replica));
   const proto::CopyFeed& feed = replica.write().feed();
-  const auto pinned = std::ranges::find(sources, ReplicaId{feed.source_replica_id()}, [](const auto* source) { return GetReplicaId(*source); });
+  const auto pinned = std::ranges::find(sources, ReplicaId{feed.source_replica_id()},
+                                        [](const auto* source) { return GetReplicaId(*source); });
   const proto::ReplicaRecord* source = pinned == sources.end() ? nullptr : *pinned;
   std::erase_if(sources, [&](const proto::ReplicaRecord* other) { return !context.IsIntact(*other); });
   const auto [source_index, parent] = ChooseCopySource(title, replica, std::max<size_t>(sources.size(), 1));
   if (!sources.empty() && std::ranges::count(sources, source) == 0) source = sources[source_index];
-  if (source == nullptr) return MakeError(context.CheckComplete() ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "no source is intact");
+  if (source == nullptr)
+    return MakeError(context.CheckComplete() ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "no source is intact");
   // A faulty slot rebuilds its share when it gets the commit marker. A move would then have lowered the redundancy.
-  if (IsMove(replica) ? group.GetFaultySlots() != 0 : !group.IsReadable()) return MakeError(ErrorCode::kUnavailable, "the group is degraded");
+  if (IsMove(replica) ? group.GetFaultySlots() != 0 : !group.IsReadable())
+    return MakeError(ErrorCode::kUnavailable, "the group is degraded");
 
   proto::CopyReplicaRequest request;
   *request.mutable_replica() = replica.info();
@@ -57,7 +61,8 @@ Result<proto::CopyReplicaRequest> MakeRequest(const CatalogContext& context, con
   return request;
 }
 
-ReplicaStep StartReplicaStep(const CatalogContext& context, const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group) {
+ReplicaStep StartReplicaStep(const CatalogContext& context, const proto::TitleRecord& title,
+                             const proto::ReplicaRecord& replica, const GroupView& group) {
   ReplicaStep step{.id = GetReplicaId(replica), .is_copying = IsCopying(replica)};
   auto request = MakeRequest(context, title, replica, group);
   if (!request) {
@@ -67,9 +72,11 @@ ReplicaStep StartReplicaStep(const CatalogContext& context, const proto::TitleRe
   step.request = std::move(*request);
   for (SlotIndex slot = 0; slot < group.slots.size(); ++slot) {
     // A slot that is being rebuilt serves viewers too, but the copy does not wait for it.
-    if (HasSlot(group.GetFaultySlots(), slot) && !(IsPartial(replica) && HasSlot(group.unrebuilt_slots, slot))) continue;
+    if (HasSlot(group.GetFaultySlots(), slot) && !(IsPartial(replica) && HasSlot(group.unrebuilt_slots, slot)))
+      continue;
     *step.request.mutable_target() = GetSlotTarget(group.config, slot);
-    auto call = CallRpc<proto::CopyProgress>(context.headend.rpc_client, GetSlotAddress(group.config, slot), step.request, kRequestTimeout);
+    auto call = CallRpc<proto::CopyProgress>(context.headend.rpc_client, GetSlotAddress(group.config, slot),
+                                             step.request, kRequestTimeout);
     if (!HasSlot(group.GetFaultySlots(), slot)) step.calls.emplace(slot, std::move(call));
   }
   return step;
@@ -82,12 +89,14 @@ Task<> CollectProgress(ReplicaStep& step, SlotMask faulty_slots) {
   float filled_share = 1;
   for (const auto& [slot, call] : step.calls) {
     const auto progress = co_await call;
-    if (!progress && (step.status || step.status.error().code == ErrorCode::kTimeout)) step.status = ForwardError(progress);
+    if (!progress && (step.status || step.status.error().code == ErrorCode::kTimeout))
+      step.status = ForwardError(progress);
     if (!progress || !progress->is_open()) faulty_slots |= GetSlotBit(slot);
     if (progress) filled_share = std::min(filled_share, progress->filled_share());
     is_complete &= progress && progress->is_complete();
   }
-  step.progress.set_is_open(step.request.has_marker() && GetErasureScheme(step.request.replica()).CanTolerate(faulty_slots));
+  step.progress.set_is_open(step.request.has_marker() &&
+                            GetErasureScheme(step.request.replica()).CanTolerate(faulty_slots));
   step.progress.set_filled_share(is_complete ? 1 : std::min(filled_share, 1 - (kFilledShareStep / 2)));
   step.progress.set_is_complete(is_complete);
   co_return {};
@@ -96,22 +105,27 @@ Task<> CollectProgress(ReplicaStep& step, SlotMask faulty_slots) {
 void RecordProgress(const ReplicaStep& step, proto::TitleRecord& title) {
   proto::ReplicaRecord* replica = FindMutableReplica(title, step.id);
   const proto::ReplicaRecord* source = FindReplica(title, ReplicaId{step.request.source().replica().replica_id()});
-  if (replica == nullptr || !IsPartial(*replica) || !step.progress.is_open() || source == nullptr || !IsPublished(*source)) return;
+  if (replica == nullptr || !IsPartial(*replica) || !step.progress.is_open() || source == nullptr ||
+      !IsPublished(*source))
+    return;
   proto::CopyFeed& feed = *replica->mutable_write()->mutable_feed();
   feed.set_is_open(true);
   feed.set_source_replica_id(source->info().replica_id());
   feed.set_source_group(source->info().group());
   const float filled_share = step.progress.filled_share();
-  if (filled_share == 1 || std::abs(filled_share - feed.filled_share()) >= kFilledShareStep) feed.set_filled_share(filled_share);
+  if (filled_share == 1 || std::abs(filled_share - feed.filled_share()) >= kFilledShareStep)
+    feed.set_filled_share(filled_share);
 }
 
 // A replica without viewers is given up at once, and the planner starts it again. A partial one outlasts an outage.
 bool IsFatal(const Error& error, const proto::ReplicaRecord& replica) {
   if (!IsPartial(replica)) return error.code != ErrorCode::kTimeout;
-  return error.code == ErrorCode::kResourceExhausted || error.code == ErrorCode::kInternal || error.code == ErrorCode::kDataLoss;
+  return error.code == ErrorCode::kResourceExhausted || error.code == ErrorCode::kInternal ||
+         error.code == ErrorCode::kDataLoss;
 }
 
-void RecordSteps(const CatalogContext& context, const std::vector<ReplicaStep>& steps, GroupIndex index, uint64_t assignment_hash, CatalogStore::Draft& draft) {
+void RecordSteps(const CatalogContext& context, const std::vector<ReplicaStep>& steps, GroupIndex index,
+                 uint64_t assignment_hash, CatalogStore::Draft& draft) {
   std::vector<ReplicaId> written_ids;
   bool is_complete = true;
   for (const ReplicaStep& step : steps) {
@@ -120,7 +134,8 @@ void RecordSteps(const CatalogContext& context, const std::vector<ReplicaStep>& 
     if (replica == nullptr || !IsCopying(*replica)) continue;
     if (!step.status && IsFatal(step.status.error(), *replica)) {
       if (step.status.error().code == ErrorCode::kResourceExhausted) {
-        RecordRefusedMove(index, context.loop.GetWallTime(), draft.title, IsMove(*replica) ? GetRebalanceGeneration(context.store.state().stamp()) : 0);
+        RecordRefusedMove(index, context.loop.GetWallTime(), draft.title,
+                          IsMove(*replica) ? GetRebalanceGeneration(context.store.state().stamp()) : 0);
       }
       RecordRefusedAddition(step.status.error(), index, /*mirror_level=*/0, draft.title);
       return AbortCopy(draft.title, index);
@@ -129,7 +144,8 @@ void RecordSteps(const CatalogContext& context, const std::vector<ReplicaStep>& 
     is_complete &= step.progress.is_complete();
   }
   const GroupView* group = context.cluster.FindGroup(index);
-  if (is_complete && !written_ids.empty() && RequireAssignments(group, assignment_hash, draft)) PublishCopy(draft.title, group->config, written_ids, context.GetReplicaIdGenerator());
+  if (is_complete && !written_ids.empty() && RequireAssignments(group, assignment_hash, draft))
+    PublishCopy(draft.title, group->config, written_ids, context.GetReplicaIdGenerator());
 }
 
 }  // namespace
@@ -156,7 +172,8 @@ Task<> AdvanceCopy(const CatalogContext& context, TitleId title_id, GroupIndex g
   const SlotMask faulty_slots = view->GetFaultySlots();
   const auto steps = std::make_shared<std::vector<ReplicaStep>>();
   for (const proto::ReplicaRecord& replica : title->replicas()) {
-    if (replica.info().group() == group && (IsCopying(replica) || IsWithdrawn(replica))) steps->push_back(StartReplicaStep(context, *title, replica, *view));
+    if (replica.info().group() == group && (IsCopying(replica) || IsWithdrawn(replica)))
+      steps->push_back(StartReplicaStep(context, *title, replica, *view));
   }
   Result<> status = MakeError(ErrorCode::kNotFound, "no replica is being copied");
   if (std::ranges::any_of(*steps, &ReplicaStep::is_copying)) status = {};

@@ -42,7 +42,8 @@ void ReplicaReconciler::StartSteps() {
     const auto& [title, replica] = std::tie(pending.title, *pending.record);
     const GroupView* group = context_.FindOwnedGroup(replica);
     if (group == nullptr) continue;
-    if (IsCopying(replica) || IsWithdrawn(replica)) copy_driver_.StartStep(TitleId{title->title_id()}, group->config.group());
+    if (IsCopying(replica) || IsWithdrawn(replica))
+      copy_driver_.StartStep(TitleId{title->title_id()}, group->config.group());
     if (IsCopying(replica)) continue;
     const decltype(Progress::phase) phase(replica.state(), replica.write().renewal_count(),
                                           replica.info().mirror_level());
@@ -98,9 +99,10 @@ bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::
 bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                         const GroupView& group, Completion<> done) {
   const auto pins = context_.demand.GetReplicaPins(group.config.group(), GetReplicaId(replica));
-  if (!pins || (IsServing(replica) ? pins->max_mirror_level > replica.info().mirror_level()
-                                   : pins->reservation_count > 0 || replica.needs_marker_quorum() || FeedsPartialReplica(title, replica) ||
-                                         IsIndispensable(context_, title, replica))) {
+  if (!pins ||
+      (IsServing(replica) ? pins->max_mirror_level > replica.info().mirror_level()
+                          : pins->reservation_count > 0 || replica.needs_marker_quorum() ||
+                                FeedsPartialReplica(title, replica) || IsIndispensable(context_, title, replica))) {
     return false;
   }
   // Only the owner admits, so the pins are valid only if this head-end still is the owner.

@@ -19,7 +19,8 @@ bool AreEqual(const google::protobuf::Message& left, const google::protobuf::Mes
 }
 
 void NormalizeReplica(uint64_t current_version, const PartSet& current_parts, proto::ReplicaRecord& replica) {
-  if (IsActive(replica) && (replica.version() != current_version || !current_parts.test(GetPartIndex(replica)))) WithdrawReplica(replica);
+  if (IsActive(replica) && (replica.version() != current_version || !current_parts.test(GetPartIndex(replica))))
+    WithdrawReplica(replica);
   const uint32_t level = replica.info().mirror_level();
   if (replica.target_mirror_level() <= level || (!IsServing(replica) && !IsWriting(replica))) {
     replica.clear_target_mirror_level();

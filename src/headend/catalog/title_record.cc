@@ -163,7 +163,8 @@ CopySource ChooseCopySource(const proto::TitleRecord& title, const proto::Replic
   std::vector<const proto::ReplicaRecord*> earlier_copies;
   for (const auto& other : title.replicas()) {
     if (GetReplicaId(other) == GetReplicaId(copy)) break;
-    if (IsCopying(other) && other.version() == copy.version() && GetPartIndex(other) == GetPartIndex(copy)) earlier_copies.push_back(&other);
+    if (IsCopying(other) && other.version() == copy.version() && GetPartIndex(other) == GetPartIndex(copy))
+      earlier_copies.push_back(&other);
   }
   // The busiest source is read only while it is the only one.
   const size_t root_count = std::max<size_t>(source_count - 1, 1);

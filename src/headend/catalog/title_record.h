@@ -36,9 +36,15 @@ inline bool IsRetiring(const proto::ReplicaRecord& replica) { return replica.sta
 inline bool IsPublished(const proto::ReplicaRecord& replica) { return IsServing(replica) || IsRetiring(replica); }
 // A partial replica may have streams while it is being written; see proto::CopyFeed.
 inline bool IsPartial(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.write().has_feed(); }
-inline bool IsWithdrawn(const proto::ReplicaRecord& replica) { return IsPartial(replica) && replica.write().feed().is_withdrawn(); }
-inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0 && !IsWithdrawn(replica); }
-inline bool TakesStreams(const proto::ReplicaRecord& replica) { return IsServing(replica) || (IsCopying(replica) && replica.write().feed().is_open()); }
+inline bool IsWithdrawn(const proto::ReplicaRecord& replica) {
+  return IsPartial(replica) && replica.write().feed().is_withdrawn();
+}
+inline bool IsCopying(const proto::ReplicaRecord& replica) {
+  return IsWriting(replica) && replica.ingest_id() == 0 && !IsWithdrawn(replica);
+}
+inline bool TakesStreams(const proto::ReplicaRecord& replica) {
+  return IsServing(replica) || (IsCopying(replica) && replica.write().feed().is_open());
+}
 inline bool IsPlayable(const proto::ReplicaRecord& replica) { return IsPublished(replica) || IsPartial(replica); }
 inline bool IsActive(const proto::ReplicaRecord& replica) { return IsServing(replica) || IsCopying(replica); }
 inline bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }

@@ -26,9 +26,10 @@ constexpr Duration kFillOverhead = 2s;
 }  // namespace
 
 CopyOpener::CopyOpener(const CatalogContext& context) : context_(context) {
-  context.headend.rpc_server.AddMethod<proto::OpenCopyRequest>(Role::kServer, [this](proto::OpenCopyRequest request, RpcResponder responder) {
-    requests_.AddTask(RespondWithResult(std::move(responder), OpenCopy(std::move(request))));
-  });
+  context.headend.rpc_server.AddMethod<proto::OpenCopyRequest>(
+      Role::kServer, [this](proto::OpenCopyRequest request, RpcResponder responder) {
+        requests_.AddTask(RespondWithResult(std::move(responder), OpenCopy(std::move(request))));
+      });
 }
 
 Task<> CopyOpener::OpenCopy(proto::OpenCopyRequest request) {
@@ -36,7 +37,8 @@ Task<> CopyOpener::OpenCopy(proto::OpenCopyRequest request) {
   auto lock = co_await grant_lock_.Acquire();
   const proto::TitleRecord* title = context_.store.FindById(title_id);
   if (title == nullptr || title->current_version() != request.title_version()) {
-    co_return MakeError(ErrorCode::kUnavailable, "version {} of title {} is not current", request.title_version(), FormatId(title_id));
+    co_return MakeError(ErrorCode::kUnavailable, "version {} of title {} is not current", request.title_version(),
+                        FormatId(title_id));
   }
   if (!FindUntriedCopy(*title, request)) {
     // Most refusals are of a full cluster, and must not cost a request to etcd.
@@ -55,22 +57,26 @@ Task<> CopyOpener::OpenCopy(proto::OpenCopyRequest request) {
     return replica.info().group() == target && IsCopying(replica) && IsPartial(replica) && !TakesStreams(replica);
   };
   if (std::ranges::none_of(title->replicas(), is_opening)) co_return {};
-  spdlog::info("opening a copy of \"{}\" in group {}, which reads through from group {}", title->name(), *target, request.source_group());
+  spdlog::info("opening a copy of \"{}\" in group {}, which reads through from group {}", title->name(), *target,
+               request.source_group());
   co_await AdvanceCopy(context_, title_id, *target);
   co_return {};
 }
 
-std::optional<GroupIndex> CopyOpener::FindUntriedCopy(const proto::TitleRecord& title, const proto::OpenCopyRequest& request) const {
+std::optional<GroupIndex> CopyOpener::FindUntriedCopy(const proto::TitleRecord& title,
+                                                      const proto::OpenCopyRequest& request) const {
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const GroupIndex group = replica.info().group();
-    if (IsActive(replica) && IsPlayable(replica) && std::ranges::count(request.refusing_groups(), group) == 0 && context_.IsIntact(replica)) return group;
+    if (IsActive(replica) && IsPlayable(replica) && std::ranges::count(request.refusing_groups(), group) == 0 &&
+        context_.IsIntact(replica))
+      return group;
   }
   return std::nullopt;
 }
 
 // A copy admits viewers while their bitrates, times its missing share, fit in its feed. If they arrive at the group's
-// start rate, that product peaks when the copy is half filled, at a quarter of those who arrive during the fill. The feed
-// is twice that, because the source's load slows the fill.
+// start rate, that product peaks when the copy is half filled, at a quarter of those who arrive during the fill. The
+// feed is twice that, because the source's load slows the fill.
 Result<uint64_t> CopyOpener::ComputeFeedRate(const proto::TitleRecord& title, GroupIndex source_group) const {
   double stored_bits = 0;
   double stream_rate = 0;
@@ -80,17 +86,23 @@ Result<uint64_t> CopyOpener::ComputeFeedRate(const proto::TitleRecord& title, Gr
     const proto::RenditionInfo& storage = *FindStorageInfo(title, replica);
     stored_bits += 8 * static_cast<double>(GetStoredBytes(storage, /*mirror_level=*/0));
     stream_rate = std::max(stream_rate, GetMeanBitrate(storage));
-    stream_count = std::max(stream_count, context_.demand.GetReplicaPins(source_group, GetReplicaId(replica)).value_or(ReplicaPins()).reservation_count);
+    stream_count = std::max(
+        stream_count,
+        context_.demand.GetReplicaPins(source_group, GetReplicaId(replica)).value_or(ReplicaPins()).reservation_count);
   }
   const auto capacity = context_.demand.GetFeedCapacity(source_group);
-  if (!capacity || stream_count < kMinCrowdStreamCount || static_cast<double>(stream_count) * stream_rate < kMinCrowdShare * capacity->total_bits_per_second) {
-    return MakeError(ErrorCode::kResourceExhausted, "group {} has only {} streams of the title", source_group, stream_count);
+  if (!capacity || stream_count < kMinCrowdStreamCount ||
+      static_cast<double>(stream_count) * stream_rate < kMinCrowdShare * capacity->total_bits_per_second) {
+    return MakeError(ErrorCode::kResourceExhausted, "group {} has only {} streams of the title", source_group,
+                     stream_count);
   }
   const double min_rate = kMinFeedStreamCount * stream_rate;
   const double max_rate = kMaxSpareShare * capacity->spare_bits_per_second;
-  if (max_rate < min_rate) return MakeError(ErrorCode::kResourceExhausted, "group {} has no capacity for a feed", source_group);
+  if (max_rate < min_rate)
+    return MakeError(ErrorCode::kResourceExhausted, "group {} has no capacity for a feed", source_group);
   const double fill_s = ToSeconds(kFillOverhead) + (stored_bits / capacity->spare_bits_per_second);
-  return static_cast<uint64_t>(std::clamp(capacity->total_bits_per_second / ToSeconds(kCrowdFillTime) * fill_s / 2, min_rate, max_rate));
+  return static_cast<uint64_t>(
+      std::clamp(capacity->total_bits_per_second / ToSeconds(kCrowdFillTime) * fill_s / 2, min_rate, max_rate));
 }
 
 // A copy that the planner has started is preferred, since it has a lead and needs no more space.
@@ -99,16 +111,22 @@ Result<GroupIndex> CopyOpener::ChooseTarget(const proto::TitleRecord& title) con
   const TitlePlacement placement(spaces, title, context_.loop.GetWallTime());
   std::map<GroupIndex, bool> is_usable_by_group;  // Of the groups that have the title.
   for (const proto::ReplicaRecord& replica : title.replicas()) {
-    if (IsActive(replica)) is_usable_by_group.try_emplace(replica.info().group(), true).first->second &= !IsPlayable(replica) && !IsMove(replica);
+    if (IsActive(replica))
+      is_usable_by_group.try_emplace(replica.info().group(), true).first->second &=
+          !IsPlayable(replica) && !IsMove(replica);
   }
   std::optional<std::tuple<bool, double, GroupIndex>> best;
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     const GroupSpace& space = spaces.at(index);
     const auto copy = is_usable_by_group.find(index);
     const bool is_new = copy == is_usable_by_group.end();
-    const bool has_space = static_cast<double>(space.free_bytes) >= static_cast<double>(placement.CountMissingBytes(index)) + (kMinAdditionShare * static_cast<double>(space.total_bytes));
+    const bool has_space =
+        static_cast<double>(space.free_bytes) >= static_cast<double>(placement.CountMissingBytes(index)) +
+                                                     (kMinAdditionShare * static_cast<double>(space.total_bytes));
     const bool is_usable = is_new ? has_space && MayAddReplicas(title) && placement.HasRoom(index) : copy->second;
-    if (!is_usable || !space.accepts_copies || !group.admission.is_admitting() || group.admission.utilization() >= kMaxCopyTargetUtilization) continue;
+    if (!is_usable || !space.accepts_copies || !group.admission.is_admitting() ||
+        group.admission.utilization() >= kMaxCopyTargetUtilization)
+      continue;
     const std::tuple rank(is_new, double{group.admission.utilization()}, index);
     best = std::min(rank, best.value_or(rank));
   }
@@ -119,7 +137,8 @@ Result<GroupIndex> CopyOpener::ChooseTarget(const proto::TitleRecord& title) con
 Result<> CopyOpener::AddPartialCopy(const proto::OpenCopyRequest& request, CatalogStore::Draft& draft) const {
   const GroupView* source = context_.cluster.FindGroup(request.source_group());
   if (draft.title.current_version() != request.title_version() || FindUntriedCopy(draft.title, request)) return {};
-  if (source == nullptr || !source->IsReadable()) return MakeError(ErrorCode::kUnavailable, "group {} is not readable", request.source_group());
+  if (source == nullptr || !source->IsReadable())
+    return MakeError(ErrorCode::kUnavailable, "group {} is not readable", request.source_group());
   const auto feed_rate = ComputeFeedRate(draft.title, request.source_group());
   if (!feed_rate) return ForwardError(feed_rate);
   const auto target = ChooseTarget(draft.title);

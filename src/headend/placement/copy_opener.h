@@ -8,8 +8,8 @@ namespace stripecast {
 // A group takes a copy for refused viewers only below this utilization.
 constexpr double kMaxCopyTargetUtilization = 0.75;
 
-// Serves OpenCopyRequest for the titles of the owned groups: reserves a feed in the source's group, starts a partial copy
-// in the idlest group without the title, and has that group's nodes open it. CopyDriver does the rest.
+// Serves OpenCopyRequest for the titles of the owned groups: reserves a feed in the source's group, starts a partial
+// copy in the idlest group without the title, and has that group's nodes open it. CopyDriver does the rest.
 class CopyOpener {
  public:
   explicit CopyOpener(const CatalogContext& context);
@@ -17,7 +17,8 @@ class CopyOpener {
  private:
   Task<> OpenCopy(proto::OpenCopyRequest request);
   // Returns the group of a copy that takes streams or is about to, and that the requester has not tried.
-  [[nodiscard]] std::optional<GroupIndex> FindUntriedCopy(const proto::TitleRecord& title, const proto::OpenCopyRequest& request) const;
+  [[nodiscard]] std::optional<GroupIndex> FindUntriedCopy(const proto::TitleRecord& title,
+                                                          const proto::OpenCopyRequest& request) const;
   // Fails with kResourceExhausted if the source has no crowd of the title, or no capacity for a feed.
   [[nodiscard]] Result<uint64_t> ComputeFeedRate(const proto::TitleRecord& title, GroupIndex source_group) const;
   [[nodiscard]] Result<GroupIndex> ChooseTarget(const proto::TitleRecord& title) const;

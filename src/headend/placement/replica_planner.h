@@ -11,7 +11,8 @@
 namespace stripecast {
 
 // Runs StartCopy on `draft`, unless the group `index` takes no copies or a part has no intact source.
-void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica, CatalogStore::Draft& draft);
+void StartCopyTo(const CatalogContext& context, GroupIndex index, ReplicaId replaced_replica,
+                 CatalogStore::Draft& draft);
 
 // Runs the demand policy, drains and rebalancing while this head-end owns the lowest group. It only records in the
 // catalog which replicas and layers should exist; each group's ReplicaReconciler does the work. On every head-end, it

@@ -37,7 +37,8 @@ struct CatalogRestorer::Scan {
   void AddMarker(proto::ReplicaMarker marker) {
     // Version 0 is that of an aborted ingest. A node may still have markers of its previous group.
     if (marker.title().version() == 0 || marker.replica().group() != group.group()) return;
-    const auto [newest, is_first] = markers[TitleId{marker.title().title_id()}].try_emplace(ReplicaId{marker.replica().replica_id()});
+    const auto [newest, is_first] =
+        markers[TitleId{marker.title().title_id()}].try_emplace(ReplicaId{marker.replica().replica_id()});
     if (is_first || SupersedesMarker(marker, newest->second)) newest->second = std::move(marker);
   }
 

@@ -46,11 +46,14 @@ Result<const GroupView*> CopyRequester::ChooseSource(const proto::TitleRecord& t
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     if (TakesStreams(replica)) admitting_groups.insert(replica.info().group());
     const GroupView* group = context_.cluster.FindGroup(replica.info().group());
-    if (!IsServing(replica) || replica.is_damaged() || group == nullptr || !group->IsReadable() || !group->admission.is_admitting()) continue;
+    if (!IsServing(replica) || replica.is_damaged() || group == nullptr || !group->IsReadable() ||
+        !group->admission.is_admitting())
+      continue;
     if (source == nullptr || group->admission.utilization() < source->admission.utilization()) source = group;
   }
   const auto is_target = [&](const auto& entry) {
-    return !admitting_groups.contains(entry.first) && entry.second.admission.is_admitting() && entry.second.admission.utilization() < kMaxCopyTargetUtilization;
+    return !admitting_groups.contains(entry.first) && entry.second.admission.is_admitting() &&
+           entry.second.admission.utilization() < kMaxCopyTargetUtilization;
   };
   if (source != nullptr && std::ranges::any_of(context_.cluster.GetGroups(), is_target)) return source;
   return MakeError(ErrorCode::kResourceExhausted, "no other group has capacity");

@@ -8,13 +8,14 @@
 
 namespace stripecast {
 
-// Asks for a partial copy of a title that all of its groups refuse; see CopyOpener. The refused requests of a crowd share
-// one call. Not thread-safe.
+// Asks for a partial copy of a title that all of its groups refuse; see CopyOpener. The refused requests of a crowd
+// share one call. Not thread-safe.
 class CopyRequester {
  public:
   explicit CopyRequester(StreamContext context) : context_(context) {}
 
-  // Succeeds if the stream of `ticket` should be tried again, because a group outside `refusing_groups` may take it now.
+  // Succeeds if the stream of `ticket` should be tried again, because a group outside `refusing_groups` may take it
+  // now.
   Task<> RequestCopy(const proto::Ticket& ticket, std::vector<GroupIndex> refusing_groups);
 
  private:

@@ -64,7 +64,9 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
   const auto is_usable = [&](const auto& covered) {
     return IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
   };
-  const auto is_serving = [](const proto::ReplicaRecord* replica) { return replica != nullptr && TakesStreams(*replica); };
+  const auto is_serving = [](const proto::ReplicaRecord* replica) {
+    return replica != nullptr && TakesStreams(*replica);
+  };
   return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable) &&
          std::ranges::all_of(ListTrackReplicas(*catalog.FindByReplica(ReplicaId{ticket.replica_id()}), ticket),
                              is_serving);

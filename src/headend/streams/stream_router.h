@@ -49,7 +49,7 @@ class StreamRouter {
   struct Candidates {
     std::vector<proto::Ticket> tickets;  // In the order in which to try them; at least one.
     bool is_partial = false;             // Only the least loaded groups were considered.
-    std::vector<GroupIndex> groups;  // All that take streams of the title.
+    std::vector<GroupIndex> groups;      // All that take streams of the title.
   };
 
   // A ticket for each group and rendition of a widely copied title takes milliseconds, which `may_be_partial` avoids.

@@ -39,14 +39,14 @@ bool UnitFetcher::IsLost() const {
 }
 
 void UnitFetcher::ReadLocally() {
-  read_id_ = context_.data_path.piece_reader().Read({source_.replica, PieceId::ForUnit(source_.unit), priorities_.read},
-                                                    lifetime_, [this](Result<ChecksummedBuffer> data) {
-                                                      // A failed read-through is no fault of this node's disk.
- if (data || context_.store.FindPartialReplica(source_.replica->id) == nullptr)
-                                                      context_.health_monitor.RecordRead(
-                                                          source_.replica->id, source_.unit, /*has_failed=*/!data);
-                                                      data ? Finish(std::move(data->buffer), {}) : Reconstruct();
-                                                    });
+  read_id_ = context_.data_path.piece_reader().Read(
+      {source_.replica, PieceId::ForUnit(source_.unit), priorities_.read}, lifetime_,
+      [this](Result<ChecksummedBuffer> data) {
+        // A failed read-through is no fault of this node's disk.
+        if (data || context_.store.FindPartialReplica(source_.replica->id) == nullptr)
+          context_.health_monitor.RecordRead(source_.replica->id, source_.unit, /*has_failed=*/!data);
+        data ? Finish(std::move(data->buffer), {}) : Reconstruct();
+      });
 }
 
 void UnitFetcher::FetchFromPeer() {

@@ -101,7 +101,8 @@ void DataPath::AcquireDisk(size_t byte_count, BackgroundClass priority, Callback
 
 Priority DataPath::GetPriority(const IoPriority& priority) const {
   if (const auto* viewer_priority = std::get_if<Priority>(&priority)) return *viewer_priority;
-  return {std::get<BackgroundClass>(priority) == BackgroundClass::kRebuild ? WorkClass::kRebuild : WorkClass::kIdle, loop_.Now()};
+  return {std::get<BackgroundClass>(priority) == BackgroundClass::kRebuild ? WorkClass::kRebuild : WorkClass::kIdle,
+          loop_.Now()};
 }
 
 }  // namespace stripecast

@@ -21,7 +21,8 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
   done = owner.Bind(std::move(done));
   auto location = store_.LocatePiece(replica, request.piece);
   if (!location) {
-    if (PartialReplica* partial = store_.FindPartialReplica(replica, request.piece)) return ReadPartialReplica(request, *partial, std::move(done));
+    if (PartialReplica* partial = store_.FindPartialReplica(replica, request.piece))
+      return ReadPartialReplica(request, *partial, std::move(done));
     PostResult(loop_, std::move(done), MakeError(ErrorCode::kDataLoss, "{}", location.error().message));
     return 0;
   }
@@ -46,24 +47,31 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
                               });
 }
 
-DiskScheduler::OperationId PieceReader::ReadPartialReplica(const Request& request, PartialReplica& partial, Completion<ChecksummedBuffer> done) {
+DiskScheduler::OperationId PieceReader::ReadPartialReplica(const Request& request, PartialReplica& partial,
+                                                           Completion<ChecksummedBuffer> done) {
   const ReplicaLayout& replica = *request.replica;
   const uint32_t checksum = GetPieceChecksum(replica.manifest, replica.map, request.piece);
   auto location = partial.LocatePiece(request.piece);
   if (!location) {
-    partial.ReadThrough(request.piece, request.priority, [checksum, done = std::move(done)](Result<Buffer> bytes) mutable {
-      if (!bytes) return done(ForwardError(bytes));
-      done(ChecksummedBuffer{std::move(*bytes), checksum});
-    });
+    partial.ReadThrough(request.piece, request.priority,
+                        [checksum, done = std::move(done)](Result<Buffer> bytes) mutable {
+                          if (!bytes) return done(ForwardError(bytes));
+                          done(ChecksummedBuffer{std::move(*bytes), checksum});
+                        });
     return 0;
   }
   auto on_read = [this, request, checksum, done = std::move(done)](Result<DiskRead> read) mutable {
     if (read && read->data.checksum == checksum) return done(std::move(read->data));
     // The piece is damaged, or the copy has completed and its file has another name.
-    if (PartialReplica* current = store_.FindPartialReplica(*request.replica, request.piece)) current->DiscardPiece(request.piece);
+    if (PartialReplica* current = store_.FindPartialReplica(*request.replica, request.piece))
+      current->DiscardPiece(request.piece);
     Read(request, lifetime_, std::move(done));
   };
-  return disk_scheduler_.Read({.path = std::move(location->path), .offset = location->offset, .length = GetPieceLength(replica.manifest, replica.map, request.piece), .priority = request.priority}, std::move(on_read));
+  return disk_scheduler_.Read({.path = std::move(location->path),
+                               .offset = location->offset,
+                               .length = GetPieceLength(replica.manifest, replica.map, request.piece),
+                               .priority = request.priority},
+                              std::move(on_read));
 }
 
 Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result<DiskRead> read) {

@@ -34,7 +34,8 @@ class PieceReader {
   using CacheKey = std::pair<ReplicaId, PieceId>;
   using CacheEntries = std::list<std::pair<CacheKey, ChecksummedBuffer>>;
 
-  DiskScheduler::OperationId ReadPartialReplica(const Request& request, PartialReplica& partial, Completion<ChecksummedBuffer> done);
+  DiskScheduler::OperationId ReadPartialReplica(const Request& request, PartialReplica& partial,
+                                                Completion<ChecksummedBuffer> done);
   Result<ChecksummedBuffer> VerifyRead(const Request& request, Result<DiskRead> read);
   Task<> ReadFromFormerHolders(Request request, Error local_error, Completion<ChecksummedBuffer> done);
   void AddToCache(const CacheKey& key, const ChecksummedBuffer& data);

@@ -25,8 +25,8 @@ struct ChainOptions {
   SlotMask lost_slots = 0;     // They lack the replica.
 };
 
-// Access to the node's disk and link for work that no viewer of this group waits for. Everything passes through the same schedulers
-// as viewers' traffic. Callers bound their own concurrency.
+// Access to the node's disk and link for work that no viewer of this group waits for. Everything passes through the
+// same schedulers as viewers' traffic. Callers bound their own concurrency.
 class BackgroundIo {
  public:
   virtual ~BackgroundIo() = default;

@@ -20,8 +20,8 @@ void GarbageCollector::CollectAllReplicas() {
   unmarked_replicas_.clear();
   for (const auto& [file, size] : context_.directory.file_sizes()) {
     QueueIfGarbage(file);
-    if (unmarked_replicas_.size() < kMaxUnmarkedReplicaCount &&
-        !context_.marker_log.HasFinalMarker(file.key.id) && context_.store.CheckKey(file.key)) {
+    if (unmarked_replicas_.size() < kMaxUnmarkedReplicaCount && !context_.marker_log.HasFinalMarker(file.key.id) &&
+        context_.store.CheckKey(file.key)) {
       unmarked_replicas_.insert(file.key.id);
     }
   }

@@ -41,13 +41,15 @@ LayerBuilder::LayerBuilder(const StorageContext& context, BackgroundClass priori
 Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, layer))) co_return {};
   LayerWriter writer(context_, replica->key, layer, priority_);
-  const auto transfer = TransferLayer(replica, layer, [](const Batch&) {}, std::bind_front(FetchAndWrite, std::cref(source), std::ref(writer)));
+  const auto transfer = TransferLayer(
+      replica, layer, [](const Batch&) {}, std::bind_front(FetchAndWrite, std::cref(source), std::ref(writer)));
   auto built = co_await transfer;
   if (built) built = co_await writer.FinishLayer();
   co_return built;
 }
 
-Task<> LayerBuilder::TransferLayer(ReplicaHandle replica, uint32_t layer, std::function<void(const Batch&)> on_kept, BatchTransfer transfer) {
+Task<> LayerBuilder::TransferLayer(ReplicaHandle replica, uint32_t layer, std::function<void(const Batch&)> on_kept,
+                                   BatchTransfer transfer) {
   const std::vector<Batch> batches = SplitIntoBatches(*replica, layer);
   const ReplicaFile partial_file{replica->key, FileKind::kPartialLayer, layer};
   auto batch = batches.begin();

@@ -26,7 +26,8 @@ class LayerBuilder {
   Task<> BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source);
   // The part of BuildLayer that a caller with its own writer needs. Passes the valid prefix of the partial file to
   // `on_kept`, and the other batches in order to `transfer`, which fetches and writes them.
-  Task<> TransferLayer(ReplicaHandle replica, uint32_t layer, std::function<void(const Batch&)> on_kept, BatchTransfer transfer);
+  Task<> TransferLayer(ReplicaHandle replica, uint32_t layer, std::function<void(const Batch&)> on_kept,
+                       BatchTransfer transfer);
   // Computes layers 1 to `level` of a stored replica within the group, without `faulty_slots`. Takes the replica's
   // lock.
   Task<> BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots);

@@ -21,8 +21,12 @@ bool PartialReplica::PendingPiece::HasFetch(Urgency least_urgency) const {
   return std::ranges::any_of(std::span(fetch_counts).first(least_urgency + 1), [](int count) { return count > 0; });
 }
 
-PartialReplica::PartialReplica(const StorageContext& context, ReplicaHandle layout, const proto::CopyReplicaRequest& request)
-    : context_(context), layout_(std::move(layout)), writer_(CreateWriter()), is_written_(layout_->piece_offsets[0].size()) {
+PartialReplica::PartialReplica(const StorageContext& context, ReplicaHandle layout,
+                               const proto::CopyReplicaRequest& request)
+    : context_(context),
+      layout_(std::move(layout)),
+      writer_(CreateWriter()),
+      is_written_(layout_->piece_offsets[0].size()) {
   SetSources(request);
   context_.store.SetPartialReplica(layout_->id, this);
 }
@@ -31,7 +35,8 @@ PartialReplica::~PartialReplica() {
   context_.store.SetPartialReplica(layout_->id, nullptr);
   for (auto& [stripe, pending] : pending_pieces_) {
     for (auto& [urgency, done] : pending.readers) {
-      PostResult(context_.loop, std::move(done), MakeError(ErrorCode::kUnavailable, "the copy of replica {} has ended", FormatId(layout_->id)));
+      PostResult(context_.loop, std::move(done),
+                 MakeError(ErrorCode::kUnavailable, "the copy of replica {} has ended", FormatId(layout_->id)));
     }
   }
 }
@@ -42,7 +47,8 @@ void PartialReplica::SetSources(const proto::CopyReplicaRequest& request) {
   UpdateReader(parent_, request.parent(), request.faulty_parent_slots());
 }
 
-void PartialReplica::UpdateReader(std::shared_ptr<ReplicaReader>& reader, const proto::ReplicaLocation& location, SlotMask faulty_slots) {
+void PartialReplica::UpdateReader(std::shared_ptr<ReplicaReader>& reader, const proto::ReplicaLocation& location,
+                                  SlotMask faulty_slots) {
   if (!reader || reader->location().replica().replica_id() != location.replica().replica_id() ||
       reader->location().group().version() < location.group().version()) {
     reader = std::make_shared<ReplicaReader>(context_.loop, context_.node.rpc_client, location);
@@ -91,7 +97,8 @@ Task<> PartialReplica::Fill(LayerBuilder& builder) {
   };
   // A reader may discard a piece that the pass has already covered.
   while (std::ranges::count(is_written_, false) > 0) {
-    const auto pass = builder.TransferLayer(layout_, /*layer=*/0, keep_batch, std::bind_front(&PartialReplica::FillBatch, this));
+    const auto pass =
+        builder.TransferLayer(layout_, /*layer=*/0, keep_batch, std::bind_front(&PartialReplica::FillBatch, this));
     auto transferred = co_await pass;
     if (!transferred) co_return transferred;
   }
@@ -107,7 +114,8 @@ Task<> PartialReplica::FillBatch(const LayerBuilder::Batch& batch) {
     const auto first = std::ranges::find_if_not(batch.pieces, is_written);
     if (first == batch.pieces.end()) co_return {};
     if (!writer_) co_return write_status_;
-    const auto end = std::find_if(first, batch.pieces.end(), [&](PieceId piece) { return is_written(piece) || is_pending(piece); });
+    const auto end =
+        std::find_if(first, batch.pieces.end(), [&](PieceId piece) { return is_written(piece) || is_pending(piece); });
     const auto step = CallAsync([&](auto done) {
       if (first != end) return StartFetch({first, end}, Priority(), std::move(done));
       pending_pieces_.at(GetStripe(*first)).end_handlers.emplace_back(std::move(done));
@@ -119,9 +127,10 @@ Task<> PartialReplica::FillBatch(const LayerBuilder::Batch& batch) {
 
 void PartialReplica::StartFetch(std::vector<PieceId> pieces, const Priority& priority, Completion<> done) {
   // The completion may destroy this object, so it must not run inside one of its tasks.
-  fetches_.AddTask(ReportCompletion(FetchAndStore(std::move(pieces), priority), [&loop = context_.loop, done = std::move(done)](Result<> result) mutable {
-    PostResult(loop, std::move(done), std::move(result));
-  }));
+  fetches_.AddTask(ReportCompletion(FetchAndStore(std::move(pieces), priority),
+                                    [&loop = context_.loop, done = std::move(done)](Result<> result) mutable {
+                                      PostResult(loop, std::move(done), std::move(result));
+                                    }));
 }
 
 Task<> PartialReplica::FetchAndStore(std::vector<PieceId> pieces, Priority priority) {
@@ -144,7 +153,8 @@ Task<Buffer> PartialReplica::FetchPieces(std::vector<PieceId> pieces, Priority p
   if (GetUrgency(priority) != kBackground) {
     viewer_read.emplace().is_hedged = GetUrgency(priority) == kDeadline;
     viewer_read->priority.set_work_class(std::to_underlying(priority.work_class));
-    viewer_read->priority.set_time_to_deadline_us((priority.deadline - kReadThroughLeadTime - context_.loop.Now()).count());
+    viewer_read->priority.set_time_to_deadline_us(
+        (priority.deadline - kReadThroughLeadTime - context_.loop.Now()).count());
     viewer_read->priority.set_admission_unix_us(priority.admission_time);
     read_through_bytes_.Increment(GetPieceLength(layout_->manifest, layout_->map, pieces.front()));
   }
@@ -156,11 +166,14 @@ Task<Buffer> PartialReplica::FetchPieces(std::vector<PieceId> pieces, Priority p
   co_return co_await ReadPieces(source_, pieces, viewer_read);
 }
 
-Task<Buffer> PartialReplica::ReadPieces(std::shared_ptr<ReplicaReader>& reader, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read) {
+Task<Buffer> PartialReplica::ReadPieces(std::shared_ptr<ReplicaReader>& reader, std::vector<PieceId> pieces,
+                                        std::optional<ReplicaReader::ViewerRead> viewer_read) {
   const std::shared_ptr<ReplicaReader> used_reader = reader;
   auto bytes = co_await ReadRemotePieces(used_reader, layout_, std::move(pieces), std::move(viewer_read));
-  // The reader now avoids every slot that it has asked, and would have their pieces reconstructed long after the outage.
-  if (!bytes && reader == used_reader) reader = std::make_shared<ReplicaReader>(context_.loop, context_.node.rpc_client, used_reader->location());
+  // The reader now avoids every slot that it has asked, and would have their pieces reconstructed long after the
+  // outage.
+  if (!bytes && reader == used_reader)
+    reader = std::make_shared<ReplicaReader>(context_.loop, context_.node.rpc_client, used_reader->location());
   co_return bytes;
 }
 
@@ -170,7 +183,8 @@ void PartialReplica::DeliverPieces(const std::vector<PieceId>& pieces, const Buf
     PendingPiece& pending = pending_pieces_.at(GetStripe(piece));
     pending.data = bytes.Slice(offset, GetPieceLength(layout_->manifest, layout_->map, piece));
     offset += pending.data->size();
-    for (auto& [urgency, done] : std::exchange(pending.readers, {})) PostResult(context_.loop, std::move(done), *pending.data);
+    for (auto& [urgency, done] : std::exchange(pending.readers, {}))
+      PostResult(context_.loop, std::move(done), *pending.data);
   }
 }
 
@@ -196,7 +210,8 @@ void PartialReplica::EndFetch(PieceId piece, Urgency urgency, const Result<>& re
   // Readers remain only after a failed fetch.
   while (!pending.readers.empty() && !pending.HasFetch(pending.readers.begin()->first)) {
     PostResult(context_.loop, std::move(pending.readers.extract(pending.readers.begin()).mapped()),
-               MakeError(ErrorCode::kUnavailable, "replica {} lacks piece {:#x}: {}", FormatId(layout_->id), piece.Encode(), result.error().message));
+               MakeError(ErrorCode::kUnavailable, "replica {} lacks piece {:#x}: {}", FormatId(layout_->id),
+                         piece.Encode(), result.error().message));
   }
   if (pending.HasFetch(kBackground)) return;
   for (Callback<>& handler : pending.end_handlers) context_.loop.Post(std::move(handler));

@@ -56,14 +56,16 @@ class PartialReplica {
   static Urgency GetUrgency(const Priority& priority);
   [[nodiscard]] std::shared_ptr<LayerWriter> CreateWriter() const;
   [[nodiscard]] StripeIndex GetStripe(PieceId piece) const;
-  void UpdateReader(std::shared_ptr<ReplicaReader>& reader, const proto::ReplicaLocation& location, SlotMask faulty_slots);
+  void UpdateReader(std::shared_ptr<ReplicaReader>& reader, const proto::ReplicaLocation& location,
+                    SlotMask faulty_slots);
 
   Task<> FillBatch(const LayerBuilder::Batch& batch);
   // `pieces` are consecutive. The task is in `fetches_`, so that only destruction cancels it.
   void StartFetch(std::vector<PieceId> pieces, const Priority& priority, Completion<> done);
   Task<> FetchAndStore(std::vector<PieceId> pieces, Priority priority);
   Task<Buffer> FetchPieces(std::vector<PieceId> pieces, Priority priority);
-  Task<Buffer> ReadPieces(std::shared_ptr<ReplicaReader>& reader, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read);
+  Task<Buffer> ReadPieces(std::shared_ptr<ReplicaReader>& reader, std::vector<PieceId> pieces,
+                          std::optional<ReplicaReader::ViewerRead> viewer_read);
   void DeliverPieces(const std::vector<PieceId>& pieces, const Buffer& bytes);
   Task<> StorePieces(std::vector<PieceId> pieces, Buffer bytes, Urgency urgency);
   void EndFetch(PieceId piece, Urgency urgency, const Result<>& result);
@@ -73,11 +75,13 @@ class PartialReplica {
   std::shared_ptr<ReplicaReader> source_;
   std::shared_ptr<ReplicaReader> parent_;  // May be null.
   std::shared_ptr<LayerWriter> writer_;    // Null after it has failed, and while it finishes the layer.
-  Result<> write_status_;  // The last failure of a writer.
+  Result<> write_status_;                  // The last failure of a writer.
   size_t unwritten_bytes_ = 0;
   std::vector<bool> is_written_;  // One for each of the slot's pieces, by stripe.
   std::map<StripeIndex, PendingPiece> pending_pieces_;
-  prometheus::Counter& read_through_bytes_ = GetCounter(context_.node.runtime.metrics, "read_through_bytes_total", "Bytes that viewers of partial copies needed from another group.");
+  prometheus::Counter& read_through_bytes_ =
+      GetCounter(context_.node.runtime.metrics, "read_through_bytes_total",
+                 "Bytes that viewers of partial copies needed from another group.");
   TaskGroup fetches_;
 };
 

@@ -42,8 +42,8 @@ Task<Buffer> ReadFromFormerHolder(RpcClient& client, ReplicaHandle replica, std:
 }
 
 // Each round reads one unit of every piece, so that it needs no more memory than the result.
-Task<Buffer> ComputeFromUnits(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica,
-                              std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read) {
+Task<Buffer> ComputeFromUnits(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces,
+                              std::optional<ReplicaReader::ViewerRead> viewer_read) {
   const StripeMap& map = replica->map;
   std::vector<Buffer> sums;
   for (const PieceId piece : pieces)
@@ -94,7 +94,8 @@ PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica) {
   };
 }
 
-Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read) {
+Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces,
+                              std::optional<ReplicaReader::ViewerRead> viewer_read) {
   // The contents of a piece depend on the scheme, and those of a mirror parity on the kind of layers, but not on the
   // seed.
   const proto::ReplicaInfo& source = reader->location().replica();

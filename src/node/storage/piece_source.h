@@ -23,7 +23,8 @@ PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle r
 
 // Reads pieces of one layer from the replica of `reader`, which has the rendition of `replica` in any layout. A parity
 // that it does not have is computed here from its units.
-Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces, std::optional<ReplicaReader::ViewerRead> viewer_read);
+Task<Buffer> ReadRemotePieces(std::shared_ptr<ReplicaReader> reader, ReplicaHandle replica, std::vector<PieceId> pieces,
+                              std::optional<ReplicaReader::ViewerRead> viewer_read);
 
 // Uses ReadRemotePieces.
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,

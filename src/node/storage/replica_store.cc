@@ -67,7 +67,8 @@ void ReplicaStore::LoadReplica(ReplicaId id, Completion<ReplicaHandle> done) {
   const auto key = GetKey(id);
   if (!key) return PostResult(loop_, std::move(done), ForwardError(key));
   if (!HasReplica(id)) {
-    if (const PartialReplica* partial = FindPartialReplica(id)) return PostResult(loop_, std::move(done), partial->layout());
+    if (const PartialReplica* partial = FindPartialReplica(id))
+      return PostResult(loop_, std::move(done), partial->layout());
     return PostResult(loop_, std::move(done),
                       MakeError(ErrorCode::kUnavailable, "slot {} of group {} does not hold replica {} yet", key->slot,
                                 key->group, FormatId(id)));
@@ -229,7 +230,8 @@ PartialReplica* ReplicaStore::FindPartialReplica(ReplicaId id) const {
 }
 
 PartialReplica* ReplicaStore::FindPartialReplica(const ReplicaLayout& replica, PieceId piece) const {
-  const bool is_own_piece = CheckKey(replica.key) && piece.layer == 0 && replica.map.IsValidPiece(piece) && replica.map.GetSlot(piece) == replica.key.slot;
+  const bool is_own_piece = CheckKey(replica.key) && piece.layer == 0 && replica.map.IsValidPiece(piece) &&
+                            replica.map.GetSlot(piece) == replica.key.slot;
   return is_own_piece ? FindPartialReplica(replica.id) : nullptr;
 }
 

@@ -37,8 +37,9 @@ class ReplicaStore {
   // Loads the directory and the marker log. Call once, and wait for the completion before any other call.
   void Recover(Completion<> done);
 
-  // Loads a replica that is partial, or whose files for this node's slot are complete. Concurrent callers share one copy, which
-  // stays in memory while a handle exists. Fails with kNotFound after a tombstone, and otherwise with kUnavailable.
+  // Loads a replica that is partial, or whose files for this node's slot are complete. Concurrent callers share one
+  // copy, which stays in memory while a handle exists. Fails with kNotFound after a tombstone, and otherwise with
+  // kUnavailable.
   void LoadReplica(ReplicaId id, Completion<ReplicaHandle> done);
   // LoadReplica for coroutines.
   Task<ReplicaHandle> LoadLayout(ReplicaId id);

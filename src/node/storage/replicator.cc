@@ -18,7 +18,9 @@ constexpr Duration kWriteRetryDelay = 30s;
 
 Result<> ValidateRequest(const proto::CopyReplicaRequest& request) {
   if (IsValidLocation(request.source()) && (!request.has_parent() || IsValidLocation(request.parent()))) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "cannot copy replica {:016x}: its source or parent has another layout than its group", request.replica().replica_id());
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "cannot copy replica {:016x}: its source or parent has another layout than its group",
+                   request.replica().replica_id());
 }
 
 Callback<size_t> CreateByteCounter(prometheus::Registry& metrics) {
@@ -48,7 +50,8 @@ Task<proto::CopyProgress> Replicator::CopyReplica(ReplicaKey key, proto::CopyRep
   const TimePoint deadline = context_.loop.Now() + kMaxResponseDelay;
   // The marker's revision follows the title's, which each of its copies raises all the time.
   const proto::ReplicaMarker* marker = context_.marker_log.FindMarker(key.id);
-  if (request.has_marker() && (marker == nullptr || marker->source().SerializeAsString() != request.marker().source().SerializeAsString())) {
+  if (request.has_marker() &&
+      (marker == nullptr || marker->source().SerializeAsString() != request.marker().source().SerializeAsString())) {
     context_.marker_log.MergeMarker(request.marker());
   }
   StartCopy(key, request);
@@ -84,7 +87,8 @@ bool Replicator::HasPartialMarker(ReplicaId id) const {
 void Replicator::ReconcileCopy(ReplicaId id) {
   const auto copy = copies_.find(id);
   // The rebuilder continues a committed replica, with the share of the link that a rebuild has.
-  if (copy != copies_.end() && (!context_.store.CheckKey(copy->second.key) || context_.marker_log.IsCommitted(id))) copies_.erase(copy);
+  if (copy != copies_.end() && (!context_.store.CheckKey(copy->second.key) || context_.marker_log.IsCommitted(id)))
+    copies_.erase(copy);
   const auto key = context_.store.GetKey(id);
   if (!key || !HasPartialMarker(id) || copies_.contains(id)) return;
   const proto::ReplicaMarker& marker = *context_.marker_log.FindMarker(id);
@@ -104,7 +108,8 @@ void Replicator::ReconcileCopies() {
 }
 
 void Replicator::StartCopy(ReplicaKey key, proto::CopyReplicaRequest request) {
-  if (!context_.store.CheckKey(key) || context_.store.HasReplica(key.id) || context_.marker_log.IsCommitted(key.id)) return;
+  if (!context_.store.CheckKey(key) || context_.store.HasReplica(key.id) || context_.marker_log.IsCommitted(key.id))
+    return;
   const auto [entry, is_new] = copies_.try_emplace(key.id);
   Copy& copy = entry->second;
   copy.request = std::move(request);

@@ -13,8 +13,8 @@ class Replicator {
   // Starts the copy or updates its sources, and returns its progress after half a second at most.
   Task<proto::CopyProgress> CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request);
 
-  // Starts the copy that a partial marker of `id` calls for, and ends one that is deleted, committed or of another slot.
-  // Call it after a change of the marker, and before the replica's files are collected or rebuilt.
+  // Starts the copy that a partial marker of `id` calls for, and ends one that is deleted, committed or of another
+  // slot. Call it after a change of the marker, and before the replica's files are collected or rebuilt.
   void ReconcileCopy(ReplicaId id);
   // The same for every replica.
   void ReconcileCopies();

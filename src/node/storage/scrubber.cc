@@ -158,7 +158,8 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
   const uint64_t start_sequence = last_sequence_;
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
-  if (!context_.store.HasReplica(id)) co_return MakeError(ErrorCode::kUnavailable, "replica {} is still being copied", FormatId(id));
+  if (!context_.store.HasReplica(id))
+    co_return MakeError(ErrorCode::kUnavailable, "replica {} is still being copied", FormatId(id));
   const ReplicaKey key = (*replica)->key;
   const auto scrub = std::make_shared<Scrub>(id);
   std::erase_if(scrubs_, std::mem_fn(&std::weak_ptr<Scrub>::expired));
