@@ -1,3 +1,5 @@
 stripecast_add_library(load_simulation DEPENDS stripecast_load stripecast_system_simulation)
 add_executable(stripecast-simulate-load simulate_load_main.cc)
 target_link_libraries(stripecast-simulate-load PRIVATE stripecast_load_simulation)
+add_executable(stripecast-simulate-crowd simulate_crowd_main.cc)
+target_link_libraries(stripecast-simulate-crowd PRIVATE stripecast_load_simulation)

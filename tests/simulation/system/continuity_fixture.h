@@ -15,6 +15,7 @@ class ContinuityFixture : public testing::Test {
     SimulatedProcess process;
     std::unique_ptr<HeadendClient> headends;
     EventCounter events;
+    GroupIndex group = 0;
     std::unique_ptr<Viewer> viewer;
   };
 
@@ -54,6 +55,7 @@ class ContinuityFixture : public testing::Test {
     StreamApi api(*player.headends);
     api.AdmitStream({.title = title, .start_time = start_time}, [this, &player](const AdmissionResult& grant) {
       ASSERT_TRUE(grant) << grant.error().message;
+      player.group = grant->group.group();
       player.viewer = Viewer::Start(player.process.runtime(), *grant, StreamApi(*player.headends).CreateGrantRenewer(),
                                     viewer_options_, player.events);
     });

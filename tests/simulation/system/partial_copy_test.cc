@@ -1,0 +1,175 @@
+#include "client/api/catalog_api.h"
+#include "headend/catalog/title_record.h"
+#include "tests/simulation/system/continuity_fixture.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kUnitCount = 2400;
+constexpr size_t kUnitLength = 5000;
+constexpr Duration kFilmDuration = kUnitCount * 2s;
+// A group starts about one viewer a second, and needs about a minute for a copy.
+constexpr double kLinkMbit = 0.9;
+constexpr int kCrowdSize = 20;
+
+// A crowd for a film that only one of two groups has, a part of which plays from a partial copy in the other.
+class PartialCopyTest : public ContinuityFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  PartialCopyTest() : ContinuityFixture(MakeClusterPlan(), GetParam()) {}
+
+  static ClusterPlan MakeClusterPlan() {
+    ClusterPlan plan = MakePlan(4, kLinkMbit);
+    plan.group_count = 2;
+    plan.headend_count = 2;
+    return plan;
+  }
+
+  void SetUp() override {
+    for (size_t index = 0; index < kUnitCount; ++index) {
+      std::string bytes(kUnitLength - world_.random().DrawInteger(0, 1000), '.');
+      std::ranges::generate(bytes, [this] { return static_cast<char>(world_.random().DrawInteger(0, 255)); });
+      film_.units.push_back({Buffer::CopyFrom(AsBytes(bytes)), 2s});
+    }
+    SaveTitle(film_);
+    world_.RunFor(2s);
+    source_group_ = ReadRecord().replicas(0).info().group();
+    for (int index = 0; index < kCrowdSize; ++index) {
+      StartPlayer().events.check_unit = [this](const ReceivedUnit& unit) {
+        EXPECT_EQ(AsText(unit.data.span()), AsText(film_.units[unit.index].data.span())) << unit.index;
+      };
+      world_.RunFor(200ms);
+    }
+    world_.RunFor(3s);
+    ASSERT_TRUE(HasPartialCopy());
+    ExpectContinuity(1);
+  }
+
+  proto::TitleRecord ReadRecord() {
+    proto::TitleRecord record;
+    record.ParseFromString(cluster_.database().ReadRange(MakePrefixRange("catalog/records/"))->entries.at(0).value);
+    return record;
+  }
+
+  bool HasPartialCopy() { return std::ranges::any_of(ReadRecord().replicas(), IsPartial); }
+  SimulatedServer& GetSourceNode() { return *cluster_.ListSlotHolders(source_group_).at(GetParam() % 4); }
+  SimulatedServer& GetTargetNode() { return *cluster_.ListSlotHolders(1 - source_group_).at(GetParam() / 2 % 4); }
+
+  ApiResult CallApi(const ApiRequest& request) {
+    std::optional<ApiResult> response;
+    operator_client_->Call(request, [&](ApiResult result) { response = std::move(result); });
+    world_.RunUntil([&] { return response.has_value(); });
+    return response.value();
+  }
+
+  size_t CountFiles() {
+    size_t count = 0;
+    for (const SimulatedServer* node : cluster_.ListServers("node")) count += node->host().file_system.ListDirectory("replicas").value().size();
+    return count;
+  }
+
+  // Every viewer seeks to its own position in the film's last quarter, which the copy lacks.
+  void SeekPastFilledPart() {
+    ASSERT_TRUE(HasPartialCopy());
+    for (Player& player : players_) {
+      player.events.played_count = 0;
+      player.viewer->Seek(world_.random().DrawDuration(kFilmDuration * 3 / 4, kFilmDuration - 400s));
+    }
+  }
+
+  double CountReadThroughBytes() {
+    double count = 0;
+    for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_)) count += node->ReadCounter("stripecast_read_through_bytes_total");
+    return count;
+  }
+
+  SyntheticTitle film_{"film"};
+  GroupIndex source_group_ = 0;
+  std::unique_ptr<HeadendClient> operator_client_ = cluster_.CreateClient(ingest_process_);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PartialCopyTest, testing::Range<uint64_t>(1, 5));
+
+TEST_P(PartialCopyTest, ViewersSeekPastTheFilledPartAndTheCopyCompletes) {
+  const double initial_byte_count = CountReadThroughBytes();
+  SeekPastFilledPart();
+  world_.RunFor(15s);
+  ExpectContinuity(6);
+  EXPECT_GT(CountReadThroughBytes(), initial_byte_count + (10 * kUnitLength));
+  ASSERT_TRUE(HasPartialCopy());
+  world_.RunFor(120s);
+  EXPECT_EQ(ListServingReplicas(ReadRecord(), 0).size(), 2);
+  ExpectContinuity(65);
+}
+
+TEST_P(PartialCopyTest, ViewersSurviveTheDeathOfANodeInEachGroup) {
+  SeekPastFilledPart();
+  world_.RunFor(5s);
+  GetSourceNode().Kill();
+  GetTargetNode().Kill();
+  world_.RunFor(15s);
+  ExpectContinuity(8);
+  SeekPastFilledPart();
+  world_.RunFor(200s);
+  ExpectContinuity(95);
+  EXPECT_EQ(ListServingReplicas(ReadRecord(), 0).size(), 2);
+}
+
+TEST_P(PartialCopyTest, ViewersSurviveASilentSourceNodeBesideADeadTargetNode) {
+  GetTargetNode().Kill();
+  SeekPastFilledPart();
+  world_.RunFor(6s);
+  GetSourceNode().SetPaused(true);
+  world_.RunFor(20s);
+  ExpectContinuity(11);
+}
+
+TEST_P(PartialCopyTest, ARestartedNodeServesTheCopyWithoutAHeadend) {
+  std::ranges::for_each(cluster_.ListServers("headend"), &SimulatedServer::Kill);
+  GetTargetNode().CutPower();
+  GetTargetNode().Start();
+  world_.RunFor(12s);
+  SeekPastFilledPart();
+  world_.RunFor(5s);
+  cluster_.ListSlotHolders(1 - source_group_).at(((GetParam() / 2) + 1) % 4)->Kill();
+  world_.RunFor(20s);
+  ExpectContinuity(10);
+}
+
+TEST_P(PartialCopyTest, ViewersSurviveALossOfEtcd) {
+  SeekPastFilledPart();
+  cluster_.EraseMetadata();
+  world_.RunFor(150s);
+  ExpectContinuity(72);
+}
+
+TEST_P(PartialCopyTest, ADeletedTitleAndItsSourceStayUntilTheLastViewerOfThePartialCopyLeaves) {
+  const auto is_in_source = [this](const Player& player) { return player.group == source_group_; };
+  for (Player& player : players_ | std::views::filter(is_in_source)) player.viewer->Close();
+  ASSERT_TRUE(world_.Await<void>([&](auto done) { CatalogApi(*operator_client_).DeleteTitle("film", done); }));
+  world_.RunFor(5s);
+  for (Player& player : players_) {
+    if (is_in_source(player)) continue;
+    player.events.played_count = 0;
+    player.viewer->Seek(kFilmDuration - 400s);
+  }
+  world_.RunFor(30s);
+  for (Player& player : players_) {
+    if (is_in_source(player)) continue;
+    EXPECT_EQ(player.events.stall_count, 0);
+    EXPECT_GE(player.events.played_count, 12);
+    player.viewer->Close();
+  }
+  world_.RunFor(30s);
+  EXPECT_EQ(CountFiles(), 0);
+}
+
+TEST_P(PartialCopyTest, APartialCopyIsNoDurableReplica) {
+  EXPECT_EQ(CallApi({"GET", "/v1/titles/film"})->at("replicas").size(), 1);
+  std::ranges::for_each(cluster_.ListSlotHolders(source_group_), &SimulatedServer::Kill);
+  world_.RunFor(15s);
+  EXPECT_EQ(CallApi({"GET", "/v1/catalog"})->at("damaged_title_count"), 1);
+  // The target's nodes are healthy, although their reads of the source fail.
+  for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_)) EXPECT_EQ(node->FindMembership()->GetSuspectedSlots(), 0);
+}
+
+}  // namespace
+}  // namespace stripecast
