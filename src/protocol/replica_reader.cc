@@ -113,9 +113,13 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
   if (viewer_read) *request.mutable_viewer_priority() = viewer_read->priority;
   for (const PieceId piece : pieces) request.add_pieces(piece.Encode());
 
-  // One working sender gets a second attempt after the tolerated faults. The last attempt goes to an avoided holder,
-  // which may have recovered while a slot that its reconstruction needs has failed.
+  // With more avoided slots than parities, no reconstruction can do without them all, so the holder is asked first.
   std::vector<SlotIndex> senders = OrderSlots(slot);
+  const auto is_avoided = [now = loop_.Now()](TimePoint end_time) { return end_time > now; };
+  if (std::cmp_greater(std::ranges::count_if(avoidance_end_times_, is_avoided), map_.scheme.parity_count())) {
+    std::ranges::stable_partition(senders, [slot](SlotIndex sender) { return sender == slot; });
+  }
+  // One working sender gets a second attempt after the tolerated faults. An avoided holder may have recovered.
   senders.resize(map_.scheme.parity_count() + 2);
   if (std::ranges::count(senders, slot) == 0) senders.push_back(slot);
 
@@ -151,9 +155,9 @@ Task<Buffer> ReplicaReader::ReadFromSender(const Manifest& manifest, SlotIndex s
   const Duration timeout = kReadTimeout + std::chrono::seconds(length / kMinBytesPerSecond);
   auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, timeout);
   const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
-  if (verified) co_return bytes;
-  AvoidSlot(sender);
-  co_return ForwardError(verified);
+  avoidance_end_times_[sender] = verified ? TimePoint() : loop_.Now() + kAvoidancePeriod;
+  if (!verified) co_return ForwardError(verified);
+  co_return bytes;
 }
 
 }  // namespace stripecast

@@ -4,6 +4,7 @@
 
 #include "headend/catalog/copy_driver.h"
 #include "headend/catalog/copy_edits.h"
+#include "headend/catalog/refresh.pb.h"
 #include "headend/placement/policy/plan.h"
 #include "headend/placement/replica_planner.h"
 #include "headend/placement/title_placement.h"
@@ -22,6 +23,7 @@ constexpr double kMinFeedStreamCount = 4;
 constexpr double kMaxSpareShare = 0.5;
 // The opening, the final sync and the publication of a copy.
 constexpr Duration kFillOverhead = 2s;
+constexpr Duration kRefreshTimeout = 1s;
 
 }  // namespace
 
@@ -34,23 +36,18 @@ CopyOpener::CopyOpener(const CatalogContext& context) : context_(context) {
 
 Task<> CopyOpener::OpenCopy(proto::OpenCopyRequest request) {
   const TitleId title_id{request.title_id()};
-  auto lock = co_await grant_lock_.Acquire();
-  const proto::TitleRecord* title = context_.store.FindById(title_id);
-  if (title == nullptr || title->current_version() != request.title_version()) {
-    co_return MakeError(ErrorCode::kUnavailable, "version {} of title {} is not current", request.title_version(),
-                        FormatId(title_id));
+  if (request.has_feed_limited_group()) {
+    auto raised = co_await GrantFeed(request, &CopyOpener::RaiseFeed);
+    const GroupView* group = context_.cluster.FindGroup(request.feed_limited_group());
+    const proto::RefreshCatalogRequest refresh;
+    if (raised && group != nullptr)
+      co_return co_await CallRpc(context_.headend.rpc_client, group->config.owner().rpc_address(), refresh,
+                                 kRefreshTimeout);
   }
-  if (!FindUntriedCopy(*title, request)) {
-    // Most refusals are of a full cluster, and must not cost a request to etcd.
-    CatalogStore::Draft draft{*title};
-    Result<> added = AddPartialCopy(request, draft);
-    const CatalogStore::TitleEdit edit = std::bind_front(&CopyOpener::AddPartialCopy, this, request);
-    if (added) added = co_await CallAsync(&CatalogStore::UpdateTitle, context_.store, title->name(), edit);
-    if (!added) co_return added;
-  }
-  lock->reset();
+  auto added = co_await GrantFeed(request, &CopyOpener::AddPartialCopy);
+  if (!added) co_return added;
 
-  title = context_.store.FindById(title_id);
+  const proto::TitleRecord* title = context_.store.FindById(title_id);
   const std::optional<GroupIndex> target = title == nullptr ? std::nullopt : FindUntriedCopy(*title, request);
   if (!target) co_return MakeError(ErrorCode::kUnavailable, "no group takes a copy of title {}", FormatId(title_id));
   const auto is_opening = [&](const proto::ReplicaRecord& replica) {
@@ -61,6 +58,25 @@ Task<> CopyOpener::OpenCopy(proto::OpenCopyRequest request) {
                request.source_group());
   co_await AdvanceCopy(context_, title_id, *target);
   co_return {};
+}
+
+Task<> CopyOpener::GrantFeed(proto::OpenCopyRequest request, Edit edit) {
+  const auto lock = co_await grant_lock_.Acquire();
+  const proto::TitleRecord* title = context_.store.FindById(TitleId{request.title_id()});
+  const CatalogStore::TitleEdit checked_edit = [this, request, edit](CatalogStore::Draft& draft) -> Result<> {
+    const GroupView* source = context_.cluster.FindGroup(request.source_group());
+    if (draft.title.current_version() != request.title_version() || source == nullptr || !source->IsReadable()) {
+      return MakeError(ErrorCode::kUnavailable, "group {} does not serve version {} of the title",
+                       request.source_group(), request.title_version());
+    }
+    // Only the owner knows the source's load.
+    draft.conditions.push_back(MakeOwnerCondition(source->config));
+    return (this->*edit)(request, draft);
+  };
+  // Most refusals are of a full cluster, and must not cost a request to etcd.
+  CatalogStore::Draft draft{title == nullptr ? proto::TitleRecord() : *title};
+  if (auto possible = checked_edit(draft); !possible || title == nullptr) co_return possible;
+  co_return co_await CallAsync(&CatalogStore::UpdateTitle, context_.store, title->name(), checked_edit);
 }
 
 std::optional<GroupIndex> CopyOpener::FindUntriedCopy(const proto::TitleRecord& title,
@@ -135,18 +151,25 @@ Result<GroupIndex> CopyOpener::ChooseTarget(const proto::TitleRecord& title) con
 }
 
 Result<> CopyOpener::AddPartialCopy(const proto::OpenCopyRequest& request, CatalogStore::Draft& draft) const {
-  const GroupView* source = context_.cluster.FindGroup(request.source_group());
-  if (draft.title.current_version() != request.title_version() || FindUntriedCopy(draft.title, request)) return {};
-  if (source == nullptr || !source->IsReadable())
-    return MakeError(ErrorCode::kUnavailable, "group {} is not readable", request.source_group());
+  if (FindUntriedCopy(draft.title, request)) return {};
   const auto feed_rate = ComputeFeedRate(draft.title, request.source_group());
   if (!feed_rate) return ForwardError(feed_rate);
   const auto target = ChooseTarget(draft.title);
   if (!target) return ForwardError(target);
-  // Only the owner knows the source's load.
-  draft.conditions.push_back(MakeOwnerCondition(source->config));
   StartCopyTo(context_, *target, /*replaced_replica=*/{}, draft);
   AddFeed(draft.title, *target, request.source_group(), *feed_rate);
+  return {};
+}
+
+Result<> CopyOpener::RaiseFeed(const proto::OpenCopyRequest& request, CatalogStore::Draft& draft) const {
+  const auto added_rate = ComputeFeedRate(draft.title, request.source_group());
+  if (!added_rate) return ForwardError(added_rate);
+  for (proto::ReplicaRecord& replica : *draft.title.mutable_replicas()) {
+    if (!IsCopying(replica) || !IsPartial(replica) || replica.info().group() != request.feed_limited_group()) continue;
+    proto::CopyFeed& feed = *replica.mutable_write()->mutable_feed();
+    if (feed.source_group() == request.source_group())
+      feed.set_bits_per_second(feed.bits_per_second() + (*added_rate / 2));
+  }
   return {};
 }
 

@@ -15,7 +15,10 @@ class CopyOpener {
   explicit CopyOpener(const CatalogContext& context);
 
  private:
+  using Edit = Result<> (CopyOpener::*)(const proto::OpenCopyRequest&, CatalogStore::Draft&) const;
+
   Task<> OpenCopy(proto::OpenCopyRequest request);
+  Task<> GrantFeed(proto::OpenCopyRequest request, Edit edit);
   // Returns the group of a copy that takes streams or is about to, and that the requester has not tried.
   [[nodiscard]] std::optional<GroupIndex> FindUntriedCopy(const proto::TitleRecord& title,
                                                           const proto::OpenCopyRequest& request) const;
@@ -23,6 +26,7 @@ class CopyOpener {
   [[nodiscard]] Result<uint64_t> ComputeFeedRate(const proto::TitleRecord& title, GroupIndex source_group) const;
   [[nodiscard]] Result<GroupIndex> ChooseTarget(const proto::TitleRecord& title) const;
   [[nodiscard]] Result<> AddPartialCopy(const proto::OpenCopyRequest& request, CatalogStore::Draft& draft) const;
+  [[nodiscard]] Result<> RaiseFeed(const proto::OpenCopyRequest& request, CatalogStore::Draft& draft) const;
 
   const CatalogContext& context_;
   // A feed counts in its source's load only once the catalog has it.

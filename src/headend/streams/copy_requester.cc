@@ -14,7 +14,8 @@ constexpr Duration kRetryDelay = 250ms;
 
 }  // namespace
 
-Task<> CopyRequester::RequestCopy(const proto::Ticket& ticket, std::vector<GroupIndex> refusing_groups) {
+Task<> CopyRequester::RequestCopy(const proto::Ticket& ticket, std::vector<GroupIndex> refusing_groups,
+                                  std::vector<GroupIndex> link_limited_groups) {
   const TitleId title_id{ticket.title_id()};
   const proto::TitleRecord* title = context_.catalog.FindById(title_id);
   if (title == nullptr) co_return MakeError(ErrorCode::kUnavailable, "title {} is unknown", FormatId(title_id));
@@ -24,15 +25,18 @@ Task<> CopyRequester::RequestCopy(const proto::Ticket& ticket, std::vector<Group
   if (std::ranges::any_of(title->replicas(), is_untried)) co_return {};
 
   if (!calls_.contains(title_id)) {
-    const auto source = ChooseSource(*title);
-    if (!source) co_return ForwardError(source);
+    const proto::ReplicaRecord* limited = FindFeedLimitedReplica(*title, link_limited_groups);
+    const GroupView* source =
+        limited == nullptr ? ChooseSource(*title) : context_.cluster.FindGroup(limited->write().feed().source_group());
+    if (source == nullptr) co_return MakeError(ErrorCode::kResourceExhausted, "no other group has capacity");
     proto::OpenCopyRequest request;
+    if (limited != nullptr) request.set_feed_limited_group(limited->info().group());
     request.set_title_id(ticket.title_id());
     request.set_title_version(ticket.title_version());
-    request.set_source_group((*source)->config.group());
+    request.set_source_group(source->config.group());
     request.mutable_refusing_groups()->Add(refusing_groups.begin(), refusing_groups.end());
     calls_[title_id].emplace();
-    tasks_.AddTask(SendRequest((*source)->config.owner().rpc_address(), std::move(request)));
+    tasks_.AddTask(SendRequest(source->config.owner().rpc_address(), std::move(request)));
   }
   auto& waiters = calls_.at(title_id);
   if (!waiters) co_return MakeError(ErrorCode::kResourceExhausted, "a request for a copy has just failed");
@@ -40,7 +44,18 @@ Task<> CopyRequester::RequestCopy(const proto::Ticket& ticket, std::vector<Group
   co_return co_await call;
 }
 
-Result<const GroupView*> CopyRequester::ChooseSource(const proto::TitleRecord& title) const {
+const proto::ReplicaRecord* CopyRequester::FindFeedLimitedReplica(const proto::TitleRecord& title,
+                                                                  const std::vector<GroupIndex>& groups) const {
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (!IsPartial(replica) || !TakesStreams(replica) || std::ranges::count(groups, replica.info().group()) == 0)
+      continue;
+    const GroupView* group = context_.cluster.FindGroup(replica.info().group());
+    if (group != nullptr && group->admission.utilization() < kMaxCopyTargetUtilization) return &replica;
+  }
+  return nullptr;
+}
+
+const GroupView* CopyRequester::ChooseSource(const proto::TitleRecord& title) const {
   const GroupView* source = nullptr;
   std::set<GroupIndex> admitting_groups;
   for (const proto::ReplicaRecord& replica : title.replicas()) {
@@ -55,8 +70,7 @@ Result<const GroupView*> CopyRequester::ChooseSource(const proto::TitleRecord& t
     return !admitting_groups.contains(entry.first) && entry.second.admission.is_admitting() &&
            entry.second.admission.utilization() < kMaxCopyTargetUtilization;
   };
-  if (source != nullptr && std::ranges::any_of(context_.cluster.GetGroups(), is_target)) return source;
-  return MakeError(ErrorCode::kResourceExhausted, "no other group has capacity");
+  return std::ranges::any_of(context_.cluster.GetGroups(), is_target) ? source : nullptr;
 }
 
 Task<> CopyRequester::SendRequest(std::string address, proto::OpenCopyRequest request) {

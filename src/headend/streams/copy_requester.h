@@ -14,13 +14,17 @@ class CopyRequester {
  public:
   explicit CopyRequester(StreamContext context) : context_(context) {}
 
-  // Succeeds if the stream of `ticket` should be tried again, because a group outside `refusing_groups` may take it
-  // now.
-  Task<> RequestCopy(const proto::Ticket& ticket, std::vector<GroupIndex> refusing_groups);
+  // Succeeds if the stream of `ticket` should be tried again: a group outside `refusing_groups` may take it now, or a
+  // partial copy in one of `link_limited_groups` has got a larger feed.
+  Task<> RequestCopy(const proto::Ticket& ticket, std::vector<GroupIndex> refusing_groups,
+                     std::vector<GroupIndex> link_limited_groups);
 
  private:
-  // Returns the least utilized group with a complete copy. Fails if no group could take another.
-  [[nodiscard]] Result<const GroupView*> ChooseSource(const proto::TitleRecord& title) const;
+  // Returns the least utilized group with a complete copy, or null if no group could take another.
+  [[nodiscard]] const GroupView* ChooseSource(const proto::TitleRecord& title) const;
+  // Returns a partial replica in one of `groups` that has room otherwise, or null.
+  [[nodiscard]] const proto::ReplicaRecord* FindFeedLimitedReplica(const proto::TitleRecord& title,
+                                                                   const std::vector<GroupIndex>& groups) const;
   Task<> SendRequest(std::string address, proto::OpenCopyRequest request);
 
   StreamContext context_;

@@ -246,6 +246,7 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
   Operation operation;
   proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = record).mutable_ticket();
   std::optional<Error> refusal;
+  std::vector<GroupIndex> link_limited_groups;
   const TimePoint copy_deadline = context_.loop.Now() + kMaxCopyWait;
   while (true) {
     // 1. Try the next candidate, with an epoch above those of the earlier ones.
@@ -280,6 +281,7 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
     }
     if (error.code == ErrorCode::kResourceExhausted) {
       refusal = error;
+      if (error.refusal && error.refusal->resource == Resource::kLink) link_limited_groups.push_back(ticket.group());
     } else {
       std::erase_if(candidates, [&](const proto::Ticket& candidate) { return candidate.group() == ticket.group(); });
     }
@@ -289,7 +291,8 @@ Task<proto::StreamRecord> StreamRouter::ReserveStream(proto::StreamRecord record
     // 4. Before the stream is refused or gets a lower rendition, ask for a copy in another group.
     if (refusal && ticket.rendition() == highest_rendition && context_.loop.Now() < copy_deadline &&
         (candidates.empty() || candidates.front().rendition() != highest_rendition)) {
-      const Result<> opened = co_await copy_requester_.RequestCopy(ticket, listed->groups);
+      const Result<> opened = co_await copy_requester_.RequestCopy(ticket, listed->groups, link_limited_groups);
+      link_limited_groups.clear();
       if (opened) listed = co_await ListCandidates(record, may_downgrade, /*may_be_partial=*/false);
       if (!listed) co_return ForwardError(listed);
       if (opened) candidates = std::move(listed->tickets);

@@ -50,7 +50,7 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
 DiskScheduler::OperationId PieceReader::ReadPartialReplica(const Request& request, PartialReplica& partial,
                                                            Completion<ChecksummedBuffer> done) {
   const ReplicaLayout& replica = *request.replica;
-  const uint32_t checksum = GetPieceChecksum(replica.manifest, replica.map, request.piece);
+  const Checksum checksum = GetPieceChecksum(replica.manifest, replica.map, request.piece);
   auto location = partial.LocatePiece(request.piece);
   if (!location) {
     partial.ReadThrough(request.piece, request.priority,

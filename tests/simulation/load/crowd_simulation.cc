@@ -38,9 +38,16 @@ struct Totals {
 class Player final : public ViewerObserver {
  public:
   Player(SimulatedCluster& cluster, size_t index, const SyntheticTitle& film, Totals& totals, TimePoint request_time)
-      : world_(cluster.world()), film_(film), totals_(totals), process_(world_, fmt::format("viewer-{}", index)), headends_(cluster.CreateClient(process_)), wait_start_time_(request_time) {}
+      : world_(cluster.world()),
+        film_(film),
+        totals_(totals),
+        process_(world_, fmt::format("viewer-{}", index)),
+        headends_(cluster.CreateClient(process_)),
+        wait_start_time_(request_time) {}
 
-  void Start(const StreamGrant& grant) { viewer_ = Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, *this); }
+  void Start(const StreamGrant& grant) {
+    viewer_ = Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, *this);
+  }
   void SeekAfterFirstFrame(Duration delay) { seek_delay_ = delay; }
   // The reservation stays.
   void Stop() {
@@ -57,7 +64,8 @@ class Player final : public ViewerObserver {
     const Duration wait = world_.Now() - *std::exchange(wait_start_time_, std::nullopt);
     (has_sought_ ? totals_.seek_waits_s : totals_.start_waits_s).push_back(ToSeconds(wait));
     has_stalled_ |= wait > kMaxFirstFrameWait;
-    if (seek_delay_) world_.Schedule(*std::exchange(seek_delay_, std::nullopt), [this] { process_.loop().Post([this] { Seek(); }); });
+    if (seek_delay_)
+      world_.Schedule(*std::exchange(seek_delay_, std::nullopt), [this] { process_.loop().Post([this] { Seek(); }); });
   }
   void OnUnitReceived(const ReceivedUnit& /*unit*/) override {}
   void OnStall(UnitIndex /*unit*/) override { has_stalled_ = true; }
@@ -94,12 +102,16 @@ ClusterPlan MakeClusterPlan(const CrowdOptions& options) {
 Json DescribeWaits(std::vector<double> waits_s) {
   if (waits_s.empty()) return nullptr;
   std::ranges::sort(waits_s);
-  return {{"count", waits_s.size()}, {"p50_s", waits_s[waits_s.size() / 2]}, {"p99_s", waits_s[waits_s.size() * 99 / 100]}, {"max_s", waits_s.back()}};
+  return {{"count", waits_s.size()},
+          {"p50_s", waits_s[waits_s.size() / 2]},
+          {"p99_s", waits_s[waits_s.size() * 99 / 100]},
+          {"max_s", waits_s.back()}};
 }
 
 class CrowdSimulation {
  public:
-  explicit CrowdSimulation(const CrowdOptions& options) : options_(options), world_(options.seed), cluster_(world_, MakeClusterPlan(options)) {}
+  explicit CrowdSimulation(const CrowdOptions& options)
+      : options_(options), world_(options.seed), cluster_(world_, MakeClusterPlan(options)) {}
 
   Json Run() {
     ConfigureSimulationLog(world_, options_.is_verbose);
@@ -115,11 +127,14 @@ class CrowdSimulation {
     start_time_ = world_.Now();
     const Duration arrival_duration = FromSeconds(options_.arrival_duration_s);
     for (uint32_t index = 0; index < options_.viewer_count; ++index) {
-      world_.Schedule(world_.random().DrawDuration({}, arrival_duration), [this, index] { RequestAdmission(index, world_.Now(), /*is_first=*/true); });
+      world_.Schedule(world_.random().DrawDuration({}, arrival_duration),
+                      [this, index] { RequestAdmission(index, world_.Now(), /*is_first=*/true); });
     }
     while (world_.Now() < start_time_ + arrival_duration + kTailDuration) {
       world_.RunFor(10s);
-      fmt::print(stderr, "{:.0f} s: {} admitted, {} at their first request, {} onto partial copies, {} groups\n", ToSeconds(world_.Now() - start_time_), totals_.admitted_count, totals_.first_request_count, totals_.partial_count, counts_by_group_.size());
+      fmt::print(stderr, "{:.0f} s: {} admitted, {} at their first request, {} onto partial copies, {} groups\n",
+                 ToSeconds(world_.Now() - start_time_), totals_.admitted_count, totals_.first_request_count,
+                 totals_.partial_count, counts_by_group_.size());
     }
     std::ranges::for_each(players_, &Player::Stop);
     return {{"viewers", options_.viewer_count},
@@ -138,7 +153,8 @@ class CrowdSimulation {
 
  private:
   struct Backend {
-    Backend(SimulatedCluster& cluster, size_t index) : process(cluster.world(), fmt::format("backend-{}", index)), headends(cluster.CreateClient(process)) {}
+    Backend(SimulatedCluster& cluster, size_t index)
+        : process(cluster.world(), fmt::format("backend-{}", index)), headends(cluster.CreateClient(process)) {}
 
     SimulatedProcess process;
     std::unique_ptr<HeadendClient> headends;
@@ -154,18 +170,20 @@ class CrowdSimulation {
     while (backends_.size() < kBackendCount) backends_.emplace_back(cluster_, backends_.size());
     world_.RunFor(10s);
     const auto client = TitleClient::Create(backends_[0].process.runtime(), *backends_[0].headends, cluster_.token());
-    RequireSuccess(world_.Await<IngestResult>([&](auto done) { client->IngestTitle(film_.MakeIngestRequest(), done); }), "ingest");
+    RequireSuccess(world_.Await<IngestResult>([&](auto done) { client->IngestTitle(film_.MakeIngestRequest(), done); }),
+                   "ingest");
   }
 
   void RequestAdmission(uint32_t index, TimePoint request_time, bool is_first) {
-    StreamApi(*backends_[index % kBackendCount].headends).AdmitStream({.title = film_.name}, [=, this](const AdmissionResult& grant) {
-      if (grant) {
-        totals_.first_request_count += is_first ? 1 : 0;
-        return HandleGrant(*grant, request_time);
-      }
-      ++totals_.failure_counts[grant.error().message];
-      world_.Schedule(1s, [=, this] { RequestAdmission(index, request_time, /*is_first=*/false); });
-    });
+    StreamApi(*backends_[index % kBackendCount].headends)
+        .AdmitStream({.title = film_.name}, [=, this](const AdmissionResult& grant) {
+          if (grant) {
+            totals_.first_request_count += is_first ? 1 : 0;
+            return HandleGrant(*grant, request_time);
+          }
+          ++totals_.failure_counts[grant.error().message];
+          world_.Schedule(1s, [=, this] { RequestAdmission(index, request_time, /*is_first=*/false); });
+        });
   }
 
   void HandleGrant(StreamGrant grant, TimePoint request_time) {

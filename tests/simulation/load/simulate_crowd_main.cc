@@ -15,8 +15,10 @@ int main(int argc, char** argv) {
     app.add_option("--link-mbit", options.link_mbit)->check(CLI::PositiveNumber);
     app.add_option("--scale", options.scale, "Divides all rates and unit lengths")->check(CLI::Range(1, 1000));
     app.add_option("--viewers", options.viewer_count);
-    app.add_option("--arrival-s", options.arrival_duration_s, "The time over which they arrive")->check(CLI::PositiveNumber);
-    app.add_option("--sampled-share", options.sampled_share, "The share that plays to the end")->check(CLI::Range(0.0, 1.0));
+    app.add_option("--arrival-s", options.arrival_duration_s, "The time over which they arrive")
+        ->check(CLI::PositiveNumber);
+    app.add_option("--sampled-share", options.sampled_share, "The share that plays to the end")
+        ->check(CLI::Range(0.0, 1.0));
     app.add_option("--early-s", options.early_duration_s, "All who arrive within this time play for 30 s");
     app.add_flag("--verbose", options.is_verbose, "Print the logs of all simulated processes");
     CLI11_PARSE(app, argc, argv);

@@ -63,7 +63,8 @@ class PartialCopyTest : public ContinuityFixture, public testing::WithParamInter
 
   size_t CountFiles() {
     size_t count = 0;
-    for (const SimulatedServer* node : cluster_.ListServers("node")) count += node->host().file_system.ListDirectory("replicas").value().size();
+    for (const SimulatedServer* node : cluster_.ListServers("node"))
+      count += node->host().file_system.ListDirectory("replicas").value().size();
     return count;
   }
 
@@ -78,7 +79,8 @@ class PartialCopyTest : public ContinuityFixture, public testing::WithParamInter
 
   double CountReadThroughBytes() {
     double count = 0;
-    for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_)) count += node->ReadCounter("stripecast_read_through_bytes_total");
+    for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_))
+      count += node->ReadCounter("stripecast_read_through_bytes_total");
     return count;
   }
 
@@ -168,7 +170,8 @@ TEST_P(PartialCopyTest, APartialCopyIsNoDurableReplica) {
   world_.RunFor(15s);
   EXPECT_EQ(CallApi({"GET", "/v1/catalog"})->at("damaged_title_count"), 1);
   // The target's nodes are healthy, although their reads of the source fail.
-  for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_)) EXPECT_EQ(node->FindMembership()->GetSuspectedSlots(), 0);
+  for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_))
+    EXPECT_EQ(node->FindMembership()->GetSuspectedSlots(), 0);
 }
 
 }  // namespace
