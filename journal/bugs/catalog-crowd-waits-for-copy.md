@@ -1,8 +1,8 @@
-# K34 (partly open): A crowd is refused beside idle groups until a copy completes
+# K34: A crowd is refused beside idle groups until a copy completes
 
 **Found by** a model-run check of 0.1.0, and measured again in the simulator.
 
-**Symptom.** In `scenarios/open/unprepared_crowd.json`, 1,200 viewers ask for a film of two hours within 100 s. One of three groups has
+**Symptom.** In `scenarios/unprepared_crowd.json`, 1,200 viewers ask for a film of two hours within 100 s. One of three groups has
 it, each has a dead node, and links are 400 Mbit/s. 120 s after the first of them, no copy was complete and 500 viewers played.
 
 **Cause.** The group refused the crowd for its start rate while it was a tenth full. A copy could exceed the budget only for a group that
@@ -18,7 +18,7 @@ layers while it is being copied.
 
 **Cost.** A refused crowd causes a copy beyond the budget sooner. Its layers come later.
 
-**What remains.** No group can send data that it does not have. The film is 3.6 GB, or 4.1 GB with parity, and must leave through
+**What remained** until [partial copies](../partial-copies.md). No group can send data that it does not have. The film is 3.6 GB, or 4.1 GB with parity, and must leave through
 seven links of 400 Mbit/s: at least 12 s if they carry nothing else. The copy took about 32 s, because the dead node's share
 is reconstructed and the source's own viewers come first. With links of 10 Gbit/s, the same bound is 0.5 s. Admitting viewers to an
 incomplete copy would break the promise that an admitted viewer can seek anywhere, and copying everything in advance would break the storage
@@ -40,5 +40,5 @@ The checker counts a wait of over 10 s as a stall. The group starts 5.6 viewers 
 The prototypes did not tell the planner of delayed starts. In the run with 120 s, it therefore built a layer first and planned the copy 15 s later, which explains
 part of the lower mean; an earlier copy would not have removed the refusals, by the figures above.
 
-**Test.** `DemandPolicyTest.CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers` fails without the fix. The scenario still fails its bound of no refusal.
-`test_crowd_for_an_unprepared_title_is_not_refused` simulates the first 10 s of its crowd as an expected failure: 162 refusals, and no stall.
+**Test.** `DemandPolicyTest.CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers` fails without the fix.
+`test_crowd_for_an_unprepared_title_is_not_refused` simulates the first 10 s of the crowd. It had 162 refusals before partial copies, and has none with them.

@@ -1,0 +1,41 @@
+# Copies that take viewers while they fill
+
+## Problem
+
+A crowd for an unprepared title was [refused beside idle groups](bugs/catalog-crowd-waits-for-copy.md) until a copy was complete: 4,240 to 4,742 times in `unprepared_crowd.json`.
+I had argued there that a viewer of an incomplete copy could not seek. It can, if the node fetches what it lacks.
+
+## Decisions
+
+**A partial replica stays `WRITING`.** Every rule about durability (drains, `--replicas`, damage, erasure, listings) already ignores that state, so none of them changed. Only admission asks a new question,
+`TakesStreams`. A serving replica with a flag would have needed the opposite: a change at each of about 40 uses of `IsServing`, where an omission loses data.
+
+**Read-through is by piece, in `PieceReader`.** Every byte that a node sends passes there, for pushed units, HTTP, gateways and chains, and the new branch is taken only if the piece has no file. A parity is read through like a unit, so
+a reconstruction works in a stripe that no slot has. Presence by stripe therefore matters only to admission, which counts the prefix that every healthy slot has.
+
+**Viewers read from the complete source, and only the fill follows the tree.** Through the tree, a seek would miss at every level, since all levels fill in step, and each level would need a reservation and a pin.
+
+**A node has a partial marker.** Without it, a restarted node or a spare could not serve the replica until a head-end told it, and a loss of etcd would erase the replica as an orphan under its viewers.
+
+**The feed is in the catalog.** A lease between the two owners would have to be recovered after each change of owner. The record is read by both, and is written by the source's owner, which knows its own load.
+
+| What the source reserves | Result |
+|---|---|
+| One stream for each viewer of the copy | Covers any seeks, but the copies then add no capacity until they are complete (derived) |
+| One stream for the fill and the average seek rate | A burst of seeks would stall the viewers of both groups (derived) |
+| The viewers' bitrates times the missing share, fixed at the opening | Simulated: 7 refusals with seed 33 and none with 34. The slowest slot had about a quarter of the film when the others had over half |
+| The same, raised when it is used up (chosen) | See below |
+
+If all viewers seek into the last tenth of a copy that lacks only that, they need more than the feed. But each piece is fetched once, so their traffic is bounded by that tenth.
+
+**The refused request waits for the opening** instead of returning. The source's owner writes the record, has the target's nodes open it, and writes again. Leaving the opening to the target's owner would add its 200 ms of catalog lag and its 100 ms round.
+
+**One path for all copies.** Moves and prepared copies run the same `PartialReplica`, without a marker. `CopyReplicaRequest` now answers within half a second with the progress, instead of at the end, which also lets the owner change a copy's sources.
+
+**Two children for each copy.** A chain would finish soonest in theory, at one copy's time, but one slow group would delay all behind it. I did not measure other numbers.
+
+## Mistakes on the way
+
+- The first run stalled all 182 viewers of the partial copies: I had kept a 64-bit checksum in 32 bits. I first suspected the hedging, and so found the next one.
+- `ReplicaReader` avoided every sender whose reconstruction had failed. With one slot dead and another avoided, each read then tried three reconstructions that could not work, and avoided three more slots. A success now ends the avoidance, and the holder is asked first if more slots are avoided than parity covers.
+- A failed read counted against the node's disk, so the loss of a source would have made all nodes of the target report that they lag.
