@@ -10,7 +10,7 @@ from tests.support.local_cluster import LocalCluster
 from tests.support.media_files import encode_constant_rate_film
 from tests.support.players import LibraryPlayer
 from tests.support.polling import wait_until
-from tests.support.stored_files import read_node_metric
+from tests.support.stored_files import read_node_metric, wait_for_full_redundancy
 from tests.support.title_replicas import list_replicas
 
 GROUP_SIZE = 4
@@ -35,7 +35,11 @@ def count_read_through_bytes(nodes: list[Any]) -> float:
     return sum(read_node_metric(node, "read_through_bytes_total") for node in nodes)
 
 
-@pytest.mark.parametrize("dead_node_groups", [("source",), ("target",), ("source", "target")], ids="+".join)
+@pytest.mark.parametrize(
+    "dead_node_groups",
+    [("source", "target"), *(pytest.param((role,), marks=pytest.mark.slow) for role in ("source", "target"))],
+    ids="+".join,
+)
 def test_viewer_seeks_past_the_filled_part(start_cluster: StartCluster, dead_node_groups: tuple[str, ...]) -> None:
     """The links need at least 17 s for the copy, which fills from the film's start."""
     cluster = start_cluster(groups=2, group_size=GROUP_SIZE, spares=0, headends=2, gateways=0, link_mbit=4)
@@ -66,4 +70,5 @@ def test_viewer_seeks_past_the_filled_part(start_cluster: StartCluster, dead_nod
 
     wait_until(lambda: len(list_replicas(cluster, "film")) == 2, "the copy is complete", 120)
     cluster.up()
-    wait_until(lambda: cluster.run("verify", check=False).returncode == 0, "both replicas have the film's checksum")
+    wait_for_full_redundancy(cluster)
+    cluster.run("verify")
