@@ -1,5 +1,6 @@
 #include "client/api/catalog_api.h"
 #include "headend/catalog/title_record.h"
+#include "node/membership/membership.h"
 #include "tests/simulation/system/continuity_fixture.h"
 
 namespace stripecast {
