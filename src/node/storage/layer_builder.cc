@@ -1,5 +1,7 @@
 #include "node/storage/layer_builder.h"
 
+#include <bit>
+
 #include "erasure/piece_info.h"
 #include "protocol/replica_reader.h"
 
@@ -19,8 +21,7 @@ constexpr size_t kMaxWindowBytes = size_t{32} << 20;
 
 size_t ComputeWindowBytes(const NodeOptions& options) {
   const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
-  return std::clamp(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMaxBatchBytes,
-                    kMaxWindowBytes);
+  return std::min(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMaxWindowBytes);
 }
 
 Task<> FetchAndWrite(const PieceSource& source, LayerWriter& writer, const LayerBuilder::Batch& batch) {
@@ -83,11 +84,13 @@ Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask fa
   co_return built;
 }
 
-std::vector<LayerBuilder::Batch> LayerBuilder::SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer) {
+std::vector<LayerBuilder::Batch> LayerBuilder::SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer) const {
+  // On a slow link, full batches would queue seconds of data ahead of the pieces that viewers wait for.
+  const size_t max_length = std::min(kMaxBatchBytes, std::bit_ceil(window_bytes_ / kMinWindowBatchCount));
   std::vector<Batch> batches;
   for (const PieceId piece : replica.map.ListPieces(replica.key.slot, layer)) {
     const size_t length = GetPieceLength(replica.manifest, replica.map, piece);
-    if (batches.empty() || batches.back().length + length > kMaxBatchBytes ||
+    if (batches.empty() || batches.back().length + length > max_length ||
         batches.back().pieces.size() == kMaxBatchPieceCount) {
       batches.push_back({.offset = replica.GetPieceOffset(piece)});
     }

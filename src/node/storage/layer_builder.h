@@ -33,7 +33,7 @@ class LayerBuilder {
   Task<> BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots);
 
  private:
-  static std::vector<Batch> SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer);
+  [[nodiscard]] std::vector<Batch> SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer) const;
   Task<> VerifyWrittenBatch(const ReplicaLayout& replica, const Batch& batch, ReplicaFile file);
   Task<> TransferBatch(const Batch& batch, const BatchTransfer& transfer, Permit permit);
 

@@ -53,7 +53,7 @@ def test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it(seed
 
 def test_crowd_for_an_unprepared_title_is_not_refused(tmp_path: Path) -> None:
     """Runs the first 10 s of the file's crowd, with titles of ten minutes."""
-    document = load_scenario(REPOSITORY / "scenarios/open/unprepared_crowd.json").document
+    document = load_scenario(REPOSITORY / "scenarios/unprepared_crowd.json").document
     library = document["library"] | {"duration_s": [590, 610]}
     scenario = parse_scenario(document | {"duration_s": 40, "library": library})
     report = simulate_scenario(PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, 20, NetworkConditions())

@@ -6,11 +6,11 @@
 namespace stripecast {
 namespace {
 
-constexpr size_t kUnitCount = 2400;
-constexpr size_t kUnitLength = 5000;
+constexpr size_t kUnitCount = 3000;
+constexpr size_t kUnitLength = 12'000;
 constexpr Duration kFilmDuration = kUnitCount * 2s;
 // A group starts about one viewer a second, and needs about a minute for a copy.
-constexpr double kLinkMbit = 0.9;
+constexpr double kLinkMbit = 2;
 constexpr int kCrowdSize = 20;
 
 // A crowd for a film that only one of two groups has, a part of which plays from a partial copy in the other.
@@ -27,11 +27,13 @@ class PartialCopyTest : public ContinuityFixture, public testing::WithParamInter
 
   void SetUp() override {
     for (size_t index = 0; index < kUnitCount; ++index) {
-      std::string bytes(kUnitLength - world_.random().DrawInteger(0, 1000), '.');
-      std::ranges::generate(bytes, [this] { return static_cast<char>(world_.random().DrawInteger(0, 255)); });
+      std::string bytes = std::to_string(index);
+      bytes.resize(kUnitLength - world_.random().DrawInteger(0, 1000), static_cast<char>(index));
       film_.units.push_back({Buffer::CopyFrom(AsBytes(bytes)), 2s});
     }
-    SaveTitle(film_);
+    SetNodeLinks(1000);
+    ASSERT_NO_FATAL_FAILURE(SaveTitle(film_));
+    SetNodeLinks(kLinkMbit);
     world_.RunFor(2s);
     source_group_ = ReadRecord().replicas(0).info().group();
     for (int index = 0; index < kCrowdSize; ++index) {
@@ -43,6 +45,10 @@ class PartialCopyTest : public ContinuityFixture, public testing::WithParamInter
     world_.RunFor(3s);
     ASSERT_TRUE(HasPartialCopy());
     ExpectContinuity(1);
+  }
+
+  void SetNodeLinks(double link_mbit) {
+    for (const SimulatedServer* node : cluster_.ListServers("node")) node->host().link_mbit = link_mbit;
   }
 
   proto::TitleRecord ReadRecord() {
