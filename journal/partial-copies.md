@@ -39,3 +39,24 @@ If all viewers seek into the last tenth of a copy that lacks only that, they nee
 - The first run stalled all 182 viewers of the partial copies: I had kept a 64-bit checksum in 32 bits. I first suspected the hedging, and so found the next one.
 - `ReplicaReader` avoided every sender whose reconstruction had failed. With one slot dead and another avoided, each read then tried three reconstructions that could not work, and avoided three more slots. A success now ends the avoidance, and the holder is asked first if more slots are avoided than parity covers.
 - A failed read counted against the node's disk, so the loss of a source would have made all nodes of the target report that they lag.
+- On links of 2 Mbit/s, a silent source node or a second target fault stalled viewers in 7 of 8 simulated runs. A fill kept at least four batches of 256 KiB in flight, which is 4 s of such a link, and
+  read-through queued behind them at the target's ingress. A batch is now at most about a quarter of 400 ms of the link, and all 8 pass. Four pieces remain the minimum, so very large units on a slow link could still do this.
+
+## Results
+
+`unprepared_crowd.json` on a shared, busy host. HTTP players had three gateways of 4,000 Mbit/s.
+
+| Run | Refusals | Stalled | Start, p99 | Least slack | Partial copies |
+|---|---|---|---|---|---|
+| Simulated, seeds 33 to 35 | 0 | 0 | 0.32 to 0.40 s | 3.2 s | 2 |
+| Loaders with TLS, one run, before feeds could grow | 0 | 0 | 0.79 s | 1.2 s | 2 |
+| Gateway players with TLS, the same | 0 | 0 | 0.16 s | 3.9 s | 0 |
+
+Gateway players needed no partial copy. Their caches share units, so the start rate does not refuse them, and the planner's copies were complete before the source was full.
+
+## What remains
+
+- A full source has no feed to give. Moving some of its streams of other titles would free one.
+- Bitrates on a partial copy count at the mean, and a feed is granted against the source's mean load, not its forecast of peaks.
+- If a source is lost, its partial copies read from another one whether or not that has capacity.
+- A request that a partial copy then admits still counts in the refusing group's `recent_refusals`.
