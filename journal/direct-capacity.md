@@ -41,11 +41,20 @@ One run each, on a host that other work kept busy. The half scale has the same l
 | Causes 2 and 3 | Half | 0.648 | 3,407 | 0.82 | 99% for links |
 | Causes 2 to 5, and the budget released by the group's own cost | Half | 0.656 | 3,460 | 0.82 | All for links |
 | All | Full, on 16 cores | 0.659 | 6,040 | 0.93 | 53% for CPU time |
+| All | Full, on 28 cores | **0.679** | 6,641 | 0.88 | Nearly all for links |
 
 The runs of one group shared two cores with compilers, and show only that the old pricing was near 0.62 without the descriptor limit. So the descriptors account for about 0.20 of the gain. The own gains of causes 2 and 3
 are not separated, and those of audio and lower renditions only in the model.
 
 The run on 16 cores had one stall. In the burst of seeks, a loader suspected a busy node twice within 70 ms. Its next unit's holder was dead and that node was the alternate, so it waited for both gateways instead.
+
+The run on 28 cores passed. Other work made it refuse for CPU time from 35 to 75 s, which delayed the downgrades that are described below; its last 30 s gave 0.675. No run had an idle host.
+
+| Other files, with TLS and all changes | Result |
+|---|---|
+| `direct_faults.json`, two cores beside compilers | Failed: 208 viewers, refused for CPU time; no stall |
+| The same on 16 cores | Passed: 493 viewers, no refusal, at least 1.17 s of slack |
+| `mixed_evening_peak.json`, 28 cores, of which other work shared 12 | Failed: 8,617 of 11,900 viewers, `top_quality_share` 0.961 of 0.97, starts of 1.78 s at p99 against 0.5. Every refusal was for CPU time. No stall, but 0.16 s of slack after the gateway's kill. The storage overhead rose to 1.48 |
 
 ## Wrong guesses
 
