@@ -114,7 +114,43 @@ Before, six groups answered 280 operations a second of 1,000. Once the latency p
 
 The delay of a hedge is now four times the mean latency, so hedges stay rare when everything is slow. Nodes refuse nothing themselves.
 
-RESULTS
+### Results
+
+`python3 -m tools.benchmark.accounts`, with 80,000 accounts for each group, 1,000 titles (200 in the first row) and phases of 10 or 12 s. Each row is one run. The idle machine had 32 cores and a later build, with the nodes' leases; the busy one is that of the first round.
+The last column has the lists too.
+
+| Machine | Groups, head-ends | Phase | Offered, answered a second | Packets for each | Head-ends, nodes; ms | p99 of a start, a list; ms | Failed |
+|---|---|---|---|---|---|---|---|
+| 2 busy cores, before | 12, 2 | Healthy | 60, 60 | 481 | 3.2, 10.4 | 484, 199 | 0 |
+| Idle | 125, 12 | Healthy | 2,500, 2,495 | 112 | 1.8, 4.2 | 126, 61 | 0 |
+| Idle | 125, 12 | Healthy | 5,000, 2,497 | 185 | 2.9, 5.8 | 2,129, 4,205 | 45,837 shed |
+| Idle | 6, 4 | Healthy | 833, 817 | 89 | 2.0, 4.6 | 159, 1,475 | 0 |
+| Idle | 6, 4 | A group down | 833, 498 | 272 | 6.0, 7.3 | 1,565, 5,921 | 2,272 shed |
+| Idle | 6, 4 | A head-end killed | 833, 627 | 215 | 3.7, 6.0 | 7,998, 2,501 | 1,489 shed |
+| 16 busy cores | 125, 6 | Healthy | 1,000, 998 | 102 | 1.6, 3.9 | 163, 84 | 0 |
+| 16 busy cores | 125, 6 | A group down | 1,000, 991 | 154 | 2.1, 4.3 | 396, 195 | 0 |
+| 16 busy cores | 125, 6 | A head-end killed | 1,000, 988 | 167 | 2.1, disturbed | 283, 143 | 0 |
+| 16 cores, shared with more | 125, 6 | Healthy | 1,500, 1,398 | 125 | 1.9, 3.7 | 1,734, 1,105 | 380 shed |
+| 16 cores, shared with more | 125, 6 | A group down | 1,500, 1,456 | 129 | 2.0, 3.6 | 1,188, 863 | 0 |
+| 16 cores, shared with more | 125, 6 | A head-end killed | 1,500, 1,344 | 135 | 2.1, 4.2 | 1,579, 906 | 575 shed |
+
+Both runs of 125 groups on the idle machine were cut off after 150 s, before the result of their second phase.
+
+**5,000 a second is missed.** At 6 ms each, they need 30 cores beside the 4 of an idle cluster and the clients, so one machine of 32 cannot show it. The cost at 125 groups is 0.9 times that at six, and the packets 1.25 times. Twice the load that the
+machine carries no longer lowers the rate of answers.
+
+**The faults at six groups are missed.** One thread runs 16 of the stand-ins, and lists already took 1.5 s without a fault. After the loss of a group, the clients also repeat the starts of its titles at every head-end for 15 s. Those attempts probably
+take the permits of other starts; a longer backoff for them was not tried.
+
+`python3 -m tools.benchmark.starts --duration-s 5`, in three alternating runs on the idle machine. All servers' CPU time, in ms:
+
+| | 0.3.0 | Now | Required |
+|---|---|---|---|
+| A start through a gateway | 18.4, 17.8, 16.6 | 9.9, 10.9, 9.1: about 3.3 on the gateway, 5.2 on the nodes and 1.4 on the head-end | 3 |
+| A library viewer's start, 4 s of playback and end | 16.5, 12.6, 14.8 | 17.3, 17.9, 17.1 | Half of 0.3.0's |
+| A report through a gateway | 0.27, 0.23, 0.29 | 0.29, 0.23, 0.37 | |
+
+A library viewer's start is thus 16% dearer than in 0.3.0, which had no shard to register it in. At the cost of a report here, 100,000 playbacks that report every 2 s need about 15 cores of gateways; that load was not run.
 
 ### The waits of the evening peak
 
