@@ -7,7 +7,8 @@ A stock player has no position, and its waits were those of a model that plays w
 ## The position
 
 The playhead is the requested segment's start less the buffer length, but only if the buffer ends there. A player that prefetches has requested earlier segments that it has not appended yet,
-and another gateway may have got those requests. So the gateway subtracts two more segments instead of tracking them.
+and another gateway may have got those requests. So the gateway subtracts two more segments instead of tracking them, or
+[more if it has seen a deeper prefetch](bugs/gateway-cmcd-position-is-too-late.md).
 
 | Option | Result |
 |---|---|

@@ -13,9 +13,8 @@ probe health {
   .initial = 1;
 }
 
-# A healthy gateway may delay a response for 25 s.
-backend gateway_0 { .host = "@gateway_0@"; .probe = health; .connect_timeout = 1s; .first_byte_timeout = 30s; }
-backend gateway_1 { .host = "@gateway_1@"; .probe = health; .connect_timeout = 1s; .first_byte_timeout = 30s; }
+backend gateway_0 { .host = "@gateway_0@"; .probe = health; }
+backend gateway_1 { .host = "@gateway_1@"; .probe = health; }
 
 sub vcl_init {
   new gateways = directors.shard();
@@ -64,6 +63,10 @@ sub vcl_hash {
 }
 
 sub vcl_backend_fetch {
+  # A healthy gateway may delay a response for 25 s, but then has its whole body.
+  set bereq.connect_timeout = 1s;
+  set bereq.first_byte_timeout = 30s;
+  set bereq.between_bytes_timeout = 3s;
   # All requests of a link and of its playbacks have these ten characters of the token, and reach the same gateway.
   set bereq.backend = gateways.backend(by=KEY, alt=bereq.retries, healthy=CHOSEN,
                                        key=gateways.key(regsub(bereq.url, "^/[a-z-]+/[0-9]+[.]..(.{10}).*", "\1")));
@@ -85,6 +88,8 @@ sub vcl_backend_response {
     set beresp.ttl = 1s;
   } else {
     unset beresp.http.Vary;
+    # A fill that fails is repeated at another gateway. If it were streamed, all of its viewers would get half a file.
+    set beresp.do_stream = false;
   }
   return (deliver);
 }

@@ -15,7 +15,7 @@ def test_page_plays_through_the_cache_until_its_revocation(
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0, gateways=2)
     cluster.run("ingest", make_film(duration_s=40), "--title", TITLE, "--as-tracks")
-    with run_edge(edge_kind, cluster) as address:
+    with run_edge(edge_kind, cluster.gateway_urls) as address:
         page = PlayerPage(browser, cluster, engine, "--cdn", "--account=ann", f"--gateway=http://{address}")
         page.wait_for("video.currentTime > 5")
         viewer = CdnViewer(cluster, address, issue_url(cluster, TITLE, "--cdn"))

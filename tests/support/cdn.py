@@ -32,14 +32,14 @@ def send_edge_request(address: str, path: str, headers: dict[str, str] | None = 
 
 
 @contextlib.contextmanager
-def run_edge(kind: str, cluster: LocalCluster) -> Iterator[str]:
+def run_edge(kind: str, gateway_urls: list[str]) -> Iterator[str]:
     """Yields the edge's address."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     # A Unix socket's path is too short for pytest's directories.
     with tempfile.TemporaryDirectory() as directory:
-        values = {f"gateway_{index}": urlsplit(url).netloc for index, url in enumerate(cluster.gateway_urls)}
-        values |= {"listen": address, "scheme": urlsplit(cluster.gateway_url).scheme, "ssl": "", "tls_settings": ""}
+        values = {f"gateway_{index}": urlsplit(url).netloc for index, url in enumerate(gateway_urls)}
+        values |= {"listen": address, "scheme": urlsplit(gateway_urls[0]).scheme, "ssl": "", "tls_settings": ""}
         values |= {"directory": directory, "cache_size": "1g", "cdn_secret": SECRET}
         path = Path(directory, "cdn-nginx.conf" if kind == "nginx" else "cdn-varnish.vcl")
         template = (REPOSITORY / "packaging" / path.name).read_text()

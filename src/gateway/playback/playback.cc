@@ -23,8 +23,6 @@ constexpr Duration kHoldStep = 8s;
 constexpr Duration kMaxRequestGap = 4s;
 // The gateway does not see what a player behind a CDN has downloaded, and assumes this much unplayed media.
 constexpr Duration kAssumedCdnBuffer = 2min;
-// The segments that a player may have requested before another, and not yet have in its buffer.
-constexpr ptrdiff_t kMaxUnbufferedSegmentCount = 2;
 constexpr size_t kMaxRequestCount = 64;
 
 }  // namespace
@@ -278,10 +276,12 @@ void Playback::RecordVideoRequest(const RequestScope& scope, const FilePlan& pla
   // The player may have sent later requests since it gave this one up.
   if (cmcd && *scope.is_aborted) return;
   experience_->RecordVideoRequest(timeline.GetStartTime(plan.first_unit), timeline.GetEndTime(plan.units->last), cmcd);
-  if (!cmcd || !cmcd->buffer_length) return;
+  if (!cmcd) return;
   const std::vector<Segment>& segments = plan.rendition->tracks[kVideoTrack].segments;
   const auto segment = std::ranges::lower_bound(segments, plan.first_unit, {}, &Segment::last_unit);
-  const UnitIndex unit = std::ranges::prev(segment, kMaxUnbufferedSegmentCount, segments.begin())->first_unit;
+  prefetch_detector_.RecordRequest(segment - segments.begin(), cmcd->buffer_length.value_or(0s) == 0s);
+  if (!cmcd->buffer_length) return;
+  const UnitIndex unit = std::ranges::prev(segment, prefetch_detector_.depth(), segments.begin())->first_unit;
   positions_.StoreEstimate(
       plan.rendition->ConvertToPresentationTime(timeline.GetStartTime(unit)) - *cmcd->buffer_length, scope.start_time,
       access_.media()->GetTimingRendition());

@@ -2,6 +2,7 @@
 
 #include "gateway/playback/player_experience.h"
 #include "gateway/playback/position_writer.h"
+#include "gateway/playback/prefetch_detector.h"
 #include "gateway/playback/segment_reader.h"
 
 namespace stripecast {
@@ -105,6 +106,7 @@ class Playback {
   StreamAccess access_;
   SegmentReader reader_;
   PositionWriter positions_;
+  PrefetchDetector prefetch_detector_;
   std::optional<PlayerExperience> experience_;  // From the first reservation on.
   TimePoint use_time_;
   TimePoint hold_end_time_;

@@ -12,10 +12,11 @@ import pytest
 
 from tests.support.cdn import EDGE_KINDS, SECRET, CdnViewer, run_edge, send_edge_request
 from tests.support.fixture_types import MakeFilm, StartCluster
-from tests.support.hls_client import issue_url
+from tests.support.hls_client import issue_url, look_up_stream
 from tests.support.local_cluster import LocalCluster, Response
 from tests.support.polling import wait_until
 from tests.support.stream_records import sum_metric
+from tests.support.title_replicas import list_replicas
 
 AUTHORIZATION_LIFETIME_S = 10
 
@@ -38,7 +39,7 @@ class Cdn:
 def cdn(request: pytest.FixtureRequest, start_cluster: StartCluster, make_film: MakeFilm) -> Iterator[Cdn]:
     cluster = start_cluster({"gateway.cdn_secrets": [SECRET]}, group_size=4, spares=0, gateways=2)
     cluster.run("ingest", make_film(duration_s=40), "--title", "film", "--as-tracks")
-    with run_edge(request.param, cluster) as address:
+    with run_edge(request.param, cluster.gateway_urls) as address:
         yield Cdn(cluster, address)
 
 
@@ -126,6 +127,8 @@ def test_unauthorized_request_never_gets_a_cached_segment(cdn: Cdn, make_film: M
     ):
         response = send_edge_request(cdn.address, wrong_path, {"Stripecast-Media": path})
         assert response.body != segment and response.status != 204, wrong_path
+    for file_name in (name, "playlist.m3u8"):
+        assert send_edge_request(cdn.address, f"/cdn/{token}/{track}/{file_name}%0A").status == 404
     # None of those requests has replaced the entry.
     assert viewer.fetch_body(path) == segment
 
@@ -174,9 +177,35 @@ def test_hls_and_dash_players_share_the_cache(cdn: Cdn) -> None:
     assert play_title(url) == expected_checksums
 
 
+def test_playback_continues_in_a_replaced_title_whose_new_viewers_cannot_read_it(cdn: Cdn, make_film: MakeFilm) -> None:
+    expected_bodies = cdn.read_title()
+    viewer = cdn.start_viewer()
+    viewer.fetch_body(viewer.video[1])
+    cdn.cluster.run("ingest", make_film(seed=1), "--title", "film", "--replace")
+    path = viewer.video[1].replace(viewer.token, cdn.start_viewer().token)
+    assert send_edge_request(cdn.address, path).status == 403
+    assert [viewer.fetch_body(path) for path in list_files(viewer)] == expected_bodies
+
+
+def test_drain_moves_a_cdn_playback_but_not_a_revoked_one(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(groups=2, group_size=3, spares=0, gateways=2)
+    cluster.run("ingest", make_film(), "--title", "film", "--as-tracks")
+    group = list_replicas(cluster, "film")[0]["group"]
+    with run_edge("nginx", cluster.gateway_urls) as address:
+        cdn = Cdn(cluster, address)
+        expected_bodies = cdn.read_title()
+        viewer, revoked = cdn.start_viewer(), cdn.start_viewer()
+        viewer.fetch_body(viewer.video[1])
+        assert cluster.request("DELETE", f"/v1/streams/{revoked.stream_id}").status == 200
+        cluster.run("groups", "drain", group, "--wait")
+        assert look_up_stream(cluster, viewer.stream_id)["group"] != group
+        assert [send_edge_request(address, path).body for path in list_files(viewer)] == expected_bodies
+        assert send_edge_request(address, revoked.video[1]).status == 403
+
+
 def test_nginx_reaches_gateways_with_tls(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster({"gateway.cdn_secrets": [SECRET]}, group_size=3, spares=0, gateways=2, with_tls=True)
     cluster.run("ingest", make_film(), "--title", "film")
-    with run_edge("nginx", cluster) as address:
+    with run_edge("nginx", cluster.gateway_urls) as address:
         viewers = [Cdn(cluster, address).start_viewer() for _ in range(2)]
         assert [viewer.fetch_file(viewer.video[1]).headers["x-cache"] for viewer in viewers] == ["MISS", "HIT"]

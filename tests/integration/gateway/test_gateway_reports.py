@@ -21,6 +21,7 @@ from tests.support.hls_client import (
     resume_playback,
 )
 from tests.support.http_requests import send_request
+from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster, Response
 from tests.support.polling import wait_until
 from tests.support.programs import compile_preload_library
@@ -206,3 +207,26 @@ def test_cmcd_gives_a_position_until_the_first_report(start_cluster: StartCluste
     playback.address = cluster.gateway_address
     request_segment(16, 2)
     assert look_up_stream(cluster, playback.stream_id)["position_s"] == pytest.approx(2, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    "gateway_index",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue"))],
+    ids=["same_gateway", "other_gateway"],
+)
+def test_cmcd_position_excludes_prefetched_segments(
+    start_cluster: StartCluster, make_film: MakeFilm, gateway_index: int
+) -> None:
+    """Known issue: a gateway that has seen no start or seek of the playback does not know how deep it prefetches."""
+    cluster = start_cluster(group_size=3, spares=0, gateways=2)
+    ingest_film(cluster, make_film(duration_s=40))
+    playback = start_playback(cluster, "film")
+    for index in (0, 3, 1, 5, 2, 4):
+        playback.fetch_required_file(f"0/0/{index}.m4s?CMCD=su")
+    playback.address = urlsplit(cluster.gateway_urls[gateway_index]).netloc
+    # The buffer ends at segment 10, so the playhead is at 15 s.
+    playback.fetch_required_file("0/0/15.m4s?CMCD=bl%3D5000")
+    position_s = wait_until(lambda: get_position_s(cluster, playback.stream_id), "a position is stored")
+    if position_s > 15:
+        raise KnownIssue(position_s)
+    assert position_s == 12

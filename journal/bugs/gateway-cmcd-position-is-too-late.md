@@ -1,0 +1,16 @@
+# A CMCD position is later than the playhead
+
+**Prefetching: fixed, except after a change of gateways.** Shaka Player with `segmentPrefetchLimit: 10` had a stored position of 14 s while its playhead was at 0.04 s.
+`bl` omits prefetched segments, and the gateway allowed for two.
+
+| Option | Result |
+|---|---|
+| A larger fixed margin | Every player's position would be worse, and the setting has no maximum |
+| Let the position advance no faster than real time | It catches up with the wrong estimate during a pause, and lags for good after a seek inside the buffer |
+| The longest run of adjacent segments that were requested with an empty buffer (chosen) | A player fills its prefetch queue at each start and seek, before it has appended anything. Dragging the seek bar can only make the position earlier |
+
+A gateway that takes a playback over has seen no such run. Storing the depth with the position would fix that; storing nothing until the next seek would instead freeze the position of every player.
+
+**A seek back inside the buffer: open.** The player sends no request, so no server can know. A player that needs an exact position must report it.
+
+Tests: `tests/browser/test_cmcd.py`, `test_cmcd_position_excludes_prefetched_segments`.
