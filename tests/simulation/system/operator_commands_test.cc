@@ -107,6 +107,8 @@ TEST_P(UnregisteredSpareTest, AFormationWaitsForTheSparesThatEtcdHasLost) {
 
 TEST(ForcedReplacementTest, GivesTheSlotToTheNewDiskOfItsHolder) {
   CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/8);
+  // Without a full stripe, slot 0 may have no piece, and then completes its rebuild without slot 1.
+  while (run.first_content.units.size() < 7) run.first_content = SyntheticTitle::Generate("film", run.world.random());
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
   const auto nodes = run.cluster.ListSlotHolders(0);
   for (SimulatedServer* node : {nodes[0], nodes[1]}) {
