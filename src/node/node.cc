@@ -94,6 +94,8 @@ class NodeImpl final : public Node {
       *status.mutable_cpu() = cpu_monitor_->UpdateStatus(status, runtime_.loop.Now());
       // A slot is not rebuilt until it also has the positions.
       if (!positions_->HasCopiedRecords()) status.mutable_storage()->clear_complete_epoch();
+      // Viewers get nothing from a node without leases, so no peer may be taken out of service meanwhile.
+      if (membership_->GetSlot() && !positions_->CheckLease()) status.mutable_storage()->set_has_unverified_data(true);
       status.set_has_restored_log(positions_->HasRestoredLog());
       return status;
     });
