@@ -1,7 +1,7 @@
 # A group cannot know what the others stored during its outage
 
 Both cases have one shape: group A is unavailable, the other groups acknowledge a write without it, they fail, and A returns. A's disks are then the same as if the write had
-never been sent. So any rule that answers `unavailable` in the first history also does so in the second. This argument has had no second reader yet.
+never been sent. So any rule that answers `unavailable` in the first history also does so in the second.
 
 ## A revocation of a stopped stream
 
@@ -30,3 +30,13 @@ B must grant a new key while A is down. To refuse only this history, it needs ev
 | A witness in etcd, written before A's first start without B | Keyed starts would need etcd during an outage, and a restored snapshot of etcd would forget the witness. Clearing it needs a copy of A's keys to B, which does not exist |
 
 The witness would narrow the case to a loss of etcd; it is not built. With three groups, the third is that witness and has the keys too.
+
+## Second reading
+
+A model-run reviewer who had not written the argument accepts its core: no rule can tell the two histories apart. It does not follow that no fix exists, since an error is right in both.
+
+| Case | Verdict |
+|---|---|
+| The revocation | **Accepted.** Every copy of it is destroyed, by three commands with `--accept-data-loss`. All earlier URLs are then revoked, so a resume needs the backend or a newly signed URL, and either could also start a new stream. Refusing each resume would protect nothing more, and would take intact positions |
+| The key, if the outages overlap | **Accepted as a conflict.** Each key could need one fixed group. One group's outage would then fail half of the keyed starts, which the promise of isolation forbids |
+| The key, if both groups are healthy in between | **Not covered by the argument, and open.** B could have copied A's keys meanwhile, but nothing does so, however long that time is. The second case of `TwoGroupOutageTest.ExpectedFailure*` waits 10 minutes. A fix is a `ShardMover` pass over the recent records after each return, with a durable note that one is due |

@@ -55,7 +55,10 @@ Task<bool> PositionWriter::StoreLatestReport(RequestScope scope, const Rendition
   // The disks would be two units behind if a unit ended before its first report is synced.
   const bool is_late =
       std::exchange(sent_unit_, unit) < unit && rendition.timeline.FindUnit(media_time + kSyncDelay) > unit;
-  const bool has_played_on = progress_.AddReport(report) && !is_late;
+  // A ticket from a move may have a position that is as old as the request for it.
+  const uint64_t epoch = access_.ticket().resume_epoch();
+  const bool has_new_ticket = std::exchange(sent_ticket_epoch_, epoch) != epoch;
+  const bool has_played_on = progress_.AddReport(report) && !is_late && !has_new_ticket;
 
   // The wall clock orders the reports of two gateways that have not yet seen each other's.
   sent_generation_ = report.sequence ? GetReportVersion(playback_epoch_, *report.sequence).generation

@@ -51,6 +51,7 @@ class PositionWriter {
   RequestWaiter& waiter_;
   std::optional<PlayerReport> latest_report_;
   uint64_t sent_generation_ = 0;
+  uint64_t sent_ticket_epoch_ = 0;
   UnitIndex sent_unit_ = 0;
   ProgressDetector progress_;
   std::optional<bool> has_finished_download_;

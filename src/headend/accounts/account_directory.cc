@@ -1,6 +1,7 @@
 #include "headend/accounts/account_directory.h"
 
 #include "headend/accounts/shard_entry.h"
+#include "headend/streams/move_origin.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
@@ -62,7 +63,8 @@ Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<pro
     remaining = remaining.subspan(batch.size());
     for (proto::StreamRecord* record : batch) {
       MergeStreamRecord(read->records[GetStreamId(*record)], *record);
-      if (record->is_pointer() || IsPositionLost(context_.cluster, *record)) {
+      const Result<> merged = co_await MergeOriginPosition(context_, *record);
+      if (!merged || record->is_pointer() || IsPositionLost(context_.cluster, *record)) {
         MarkStale(*record);
       } else if (!IsStreamActive(*record) && context_.loop.GetWallTime() - GetUpdateTime(*record) > kMinRepairAge) {
         registry_.QueueCopy(*record);

@@ -311,26 +311,57 @@ TEST_F(MissedRevocationTest, ExpectedFailureOutlastsTheLossOfItsShardAndOfItsHea
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_resumed), "is_resumed");
 }
 
-// A start needs only one of two groups, and the other cannot learn of it before the first fails.
-TEST_F(ShardTest, ExpectedFailureAKeyKeepsItsStreamWhenTwoGroupsFailInTurn) {
+// The stream's shard names the new group, while its viewer still reports to the old one.
+TEST_F(ShardTest, ASeekCountsWhileAMoveIsUnfinished) {
+  proto::ShardMap map;
+  for (const GroupIndex group : {0, 1, 2}) map.add_groups(group);
+  std::string account = "customer";
+  while (ShardTable(map).ListHolders(GetAccountShard(account)).front() != 1) account += "x";
+  // With a key, a lookup starts in the shard's first group, and not in the queue of the group that the stream leaves.
+  const Admission admission = AdmitForAccount(account, "order-1").value();
+  AttachViewer(admission).value();
+  ReportPosition(admission, {.generation = 1, .media_time = 90s});
+
+  SetServingGroup(1);
+  configs[0].set_is_draining(true);
+  for (auto& headend : headends) headend->groups[0].config.set_is_draining(true);
+  ASSERT_TRUE(world.RunUntil([this] { return CountReservations(1, 1) == 1; }));
+  headends[0]->process.SetPaused(true);
+  ReportPosition(admission, {.generation = 2, .media_time = 20s});
+
+  ExpectPosition(account, 20s);
+  const proto::StreamInfo stream = LookUpStream(admission).value();
+  EXPECT_EQ(stream.group(), 1);
+  EXPECT_EQ(stream.position_s(), 20);
+}
+
+// The parameter is the time for which both groups are available between their outages.
+class TwoGroupOutageTest : public ShardTest, public testing::WithParamInterface<Duration> {};
+
+// A start needs only one of two groups, and nothing copies it to the other afterwards.
+TEST_P(TwoGroupOutageTest, ExpectedFailureAKeyKeepsItsStream) {
   RemoveGroup(2);
   world.RunFor(5s);
   SetGroupDown(1, true);
   const Admission first = AdmitForAccount("customer", "order-1").value();
   ReportPosition(first, {.media_time = 90s, .is_closed = true});
   world.RunFor(1min);
-  SetGroupDown(0, true);
+  SetGroupDown(0, GetParam() == 0s);
   for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {  // A paused node would still receive the earlier requests.
     nodes[1][slot].reset();
     nodes[1][slot].emplace(world, keys, configs[1], slot);
   }
   SetGroupDown(1, false);
+  world.RunFor(GetParam());
+  SetGroupDown(0, true);
   SetServingGroup(1);
   world.RunFor(10s);
   const Result<Admission> repeated = AdmitForAccount("customer", "order-1");
   const bool has_second_stream = repeated && repeated->start_time != 90s;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_stream), "has_second_stream");
 }
+
+INSTANTIATE_TEST_SUITE_P(HealthyTimes, TwoGroupOutageTest, testing::Values(Duration(0s), Duration(10min)));
 
 TEST_F(ShardTest, PositionsAndRevocationsFollowTheShardsToAnEntirelyNewSetOfGroups) {
   const proto::LinkClaims link = SignLink();

@@ -3,6 +3,7 @@
 #include "headend/accounts/account_streams.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/cluster/restored_nodes.h"
+#include "headend/streams/move_origin.h"
 #include "headend/streams/stream_transition.h"
 
 namespace stripecast {
@@ -117,6 +118,10 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
                         group_, DescribeStaleReadRemedy(context_.cluster, group_));
   }
   if (!IsKnown(record)) co_return ExplainAbsence(operation, *copy);
+  if (operation.has_admit() || operation.has_resume() || operation.has_look_up()) {
+    const Result<> merged = co_await MergeOriginPosition(context_, record);
+    if (!merged) co_return ForwardError(merged);
+  }
   if (!is_final && record.ticket().group() == group_ && !IsStreamActive(record)) copier_.ScheduleCopy(id);
 
   // 4. Its group was abandoned. A revocation needs no position.
