@@ -6,13 +6,14 @@ The arguments of `python3 -m tests.history.recorder` are one of:
   mutate DIRECTORY/history.jsonl     # Falsifies responses; the checker must report each kind.
 
 Run it as root from a checkout's root. It needs nft, and enters private network, mount and PID
-namespaces. The seed fixes the choices of the clients and faults, but not their interleaving. At most one node of each
-group is faulty, except during OUTAGE_FAULTS, and at most one loses data. It exits 1 if the checker reports a violation.
+namespaces. The seed fixes the choices of the clients and faults, but not their interleaving. At most --parity-count
+nodes of each group are faulty or lose data, except during OUTAGE_FAULTS. It exits 1 if the checker reports a violation.
 `check` needs a finished record: a fault round is recorded at its end, so failures in an unfinished one have no excuse.
 """
 
 import argparse
 import collections
+import contextlib
 import copy
 import fcntl
 import hashlib
@@ -37,9 +38,12 @@ from itertools import chain
 from pathlib import Path
 from urllib.parse import quote, urljoin, urlsplit
 
+from tests.history.group_outages import GROUP_OUTAGE_FAULTS, check_group_outage, inject_group_outage
 from tests.history.stream_limits import ACCOUNT_PREFIX, LimitChecker, LimitedClient
 from tests.support.api_calls import count_replicas, fetch_title_names, poll_status
+from tests.support.cdn import EDGE_KINDS, run_edge
 from tests.support.etcd_faults import save_snapshot
+from tests.support.gateway_playback import parse_playlist_uris
 from tests.support.http_requests import send_request
 from tests.support.isolation import has_private_namespaces, make_isolated_command
 from tests.support.local_cluster import LocalCluster
@@ -55,10 +59,11 @@ HANG_TIMEOUT_S, FAILOVER_TIMEOUT_S, RECOVERY_TIMEOUT_S = 60, 4, 100
 NODE_FAULTS = "kill_node pause_node isolate_node partition_node wipe_node old_disk replace_node corrupt_node".split()
 CONTROL_FAULTS = (
     "kill_headend pause_headend isolate_headend cut_headend_from_etcd cut_headend_from_group cut_headend_from_peers "
-    "kill_all_headends kill_gateway pause_gateway cut_gateway_from_headends kill_etcd pause_etcd wipe_etcd restore_etcd"
+    "kill_all_headends kill_all_gateways kill_gateway pause_gateway cut_gateway_from_headends "
+    "kill_etcd pause_etcd wipe_etcd restore_etcd"
 ).split()
-EXCLUSIVE_FAULTS = ["power_loss", "kill_all", "kill_all_with_late_node", "two_nodes", "fault_burst", "control_burst"]
-OUTAGE_FAULTS = {"power_loss", "kill_all", "kill_all_with_late_node", "two_nodes", "fault_burst"}
+OUTAGE_FAULTS = {*"power_loss kill_all kill_all_with_late_node excess_nodes fault_burst".split(), *GROUP_OUTAGE_FAULTS}
+EXCLUSIVE_FAULTS = [*sorted(OUTAGE_FAULTS), "control_burst"]
 # A group may be unavailable during these: it has too few nodes, its owner cannot reach them, or no head-end knows it.
 GROUP_FAULTS = OUTAGE_FAULTS | set(
     "isolate_headend cut_headend_from_group control_burst kill_all_headends wipe_etcd restore_etcd".split()
@@ -67,6 +72,8 @@ HEADEND_VIEW_FAULTS = {"kill_headend", "pause_headend"}  # The same, but only fo
 # A group copies a position to the account's shard every 30 s, and soon after a stop.
 MAX_COPY_AGE_S, MAX_FINAL_COPY_DELAY_S = 35, 3
 LONG_TITLE = "static-long"
+LONG_FILM, CROWD_FILM, CROWD_FILM_DURATION_S = 10, 11, 300
+CDN_AUTHORIZATION_S = 10
 DELETED_FILM_ERROR = "is now another one"
 
 
@@ -96,8 +103,8 @@ def list_payloads(content):
 class Recorder:
     """Runs the clients and the faults, and appends one JSON line for each request to history.jsonl."""
 
-    def __init__(self, cluster, options, tls_context):
-        self.cluster, self.options, self.tls_context = cluster, options, tls_context
+    def __init__(self, cluster, options, tls_context, edge_address):
+        self.cluster, self.options, self.tls_context, self.edge_address = cluster, options, tls_context, edge_address
         self.history_file = open(options.output_directory / "history.jsonl", "w", buffering=1)
         self.history_lock, self.topology_lock, self.stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self.nodes = [f"node-{index}" for index in range(options.groups * options.group_size + options.spares)]
@@ -107,6 +114,7 @@ class Recorder:
         self.names = [*self.members, *self.headends, *self.nodes, *self.gateways]
         self.gateway_addresses = [cluster.read_config(name)["listen"] for name in self.gateways]
         self.ports, self.processes = {name: self.read_ports(name) for name in self.names}, {}
+        self.ports["edge"] = [edge_address.rpartition(":")[2]] if edge_address else []
         self.static_titles = [f"static-{index}" for index in range(4)]
         self.mutable_titles = ["a", "b/c", "caf\u00e9", "d e", "f", "g"]
         self.films, self.film_by_sha256 = [], {}
@@ -156,20 +164,24 @@ class Recorder:
         shapes = [(90, [0.3, 0.6]), (90, [0.5]), (90, [0.5, 0.2]), (90, [0.3])]
         shapes += [(20, [0.2]), (30, [0.2, 0.4]), (40, [0.3]), (24, [0.4, 0.2, 0.3]), (36, [0.2]), (12, [0.3])]
         shapes += [(self.options.duration_s // 2 * 2 + 20, [0.2, 0.1])]
+        shapes += [(CROWD_FILM_DURATION_S, [2])] if self.options.crowd_size else []
         for film, (duration_s, bitrates) in enumerate(shapes):
             paths = [
                 generate_film(self.cluster, f"film-{film}-{index}.mp4", duration_s, bitrate, film * 10 + index + 1)
                 for index, bitrate in enumerate(bitrates)
             ]
             self.films.append(paths)
-        for film, title in enumerate([*self.static_titles, *self.mutable_titles, LONG_TITLE]):
-            paths = self.films[film]
+        titles = [*self.static_titles, *self.mutable_titles, LONG_TITLE, "crowd-0"]
+        for film, (title, paths) in enumerate(zip(titles, self.films)):
             self.run_recorded("write_title", ["ingest", *paths, "--title", title], title=title, film=film)
             references = paths if len(paths) == 1 else self.export_references(title, paths)
             self.film_by_sha256[hashlib.sha256(references[0].read_bytes()).hexdigest()] = film
             payloads = [list_payloads(path.read_bytes()) for path in references]
             box_count = 1 if len(paths) == 1 else 2
             self.payloads.append([list(zip(*[iter(boxes)] * box_count)) for boxes in payloads])
+        if self.options.groups > 1:
+            for title in (LONG_TITLE, self.static_titles[0]):
+                self.cluster.run("titles", "prepare", title, "--replicas", 2)
 
     def export_references(self, title, sources):
         """Returns the export of each rendition of a title with tracks, after a comparison with its source file.
@@ -210,7 +222,7 @@ class Recorder:
             if generator.random() < 0.25:
                 self.run_recorded("write_title", ["delete", title], title=title, film=None)
             else:
-                film = generator.randrange(4, len(self.films) - 1)
+                film = generator.randrange(4, LONG_FILM)
                 arguments = ["ingest", *self.films[film], "--title", title, "--replace"]
                 self.run_recorded("write_title", arguments, title=title, film=film)
 
@@ -286,7 +298,7 @@ class Recorder:
 
     def run_long_playback(self, generator, index):
         """Fetches segments in real time, with random renditions, and reports each position."""
-        client = GatewayClient(self, generator, f"web-long-{index}", False)
+        client = GatewayClient(self, generator, f"web-long-{index}", False, cdn_share=index % 3 == 2)
         while not (playback := client.start_playback(title=LONG_TITLE)) and not self.stop_event.wait(0.5):
             pass
         for number in range(self.options.duration_s // 2):
@@ -463,13 +475,62 @@ class Recorder:
                 "limit_result", start, account=account, max_streams=max_streams, states=states, stream_ids=stream_ids
             )
 
-    def run_crowd(self, generator, _):
-        """Reserves streams of one title, so that the cluster adds and reclaims copies and mirror layers."""
-        while self.options.crowd_size and not self.stop_event.wait(generator.uniform(30, 60)):
-            title = generator.choice(self.static_titles)
-            for _ in range(self.options.crowd_size):
-                body = {"title": title, "start_s": generator.uniform(0, 80), "has_prefix_xor": True}
-                self.cluster.call_api("POST", "/v1/streams", body, 1)
+    def run_cdn_client(self, generator, index):
+        """Fetches segments that the edge has stored, for longer than an authorization after a revocation or resume."""
+        for account_number in range(10**6):
+            if self.stop_event.wait(0.5):
+                return
+            client = GatewayClient(self, generator, f"web-cdn-{index}-{account_number}", False, cdn_share=1)
+            playback = client.start_playback(title=generator.choice(self.static_titles))
+            if not playback or not client.list_cdn_paths(playback):
+                continue
+            for number in range(1, 4):
+                client.fetch_edge_segment(playback, number)
+            client.revoke_access(playback) if generator.random() < 0.6 else client.start_playback()
+            deadline = time.monotonic() + CDN_AUTHORIZATION_S + 3
+            while time.monotonic() < deadline and not self.stop_event.wait(0.4):
+                client.fetch_edge_segment(playback, generator.randrange(1, 4))
+            client.report_position(client.playbacks[-1], "stopped")
+
+    def run_crowds(self, generator, _):
+        for crowd_number in range(10**6 if self.options.crowd_size else 0):
+            title = f"crowd-{crowd_number}"
+            arguments = ["ingest", *self.films[CROWD_FILM], "--title", title, "--replace"]
+            if self.run_recorded("write_title", arguments, title=title, film=CROWD_FILM) == 200:
+                self.run_crowd(generator, title)
+            self.run_recorded("write_title", ["delete", title], title=title, film=None)
+            if self.stop_event.wait(generator.uniform(2, 10)):
+                return
+
+    def run_crowd(self, generator, title):
+        """Reserves streams until one is in a second group, and then plays at random positions while its copy fills."""
+        start, groups, body = get_time(), set(), {"title": title, "account": title, "has_prefix_xor": True}
+        for _ in range(self.options.crowd_size):
+            status, grant = self.cluster.call_api("POST", "/v1/streams", body, 2)
+            groups |= {grant["group"]["group"]} if status == 200 else set()
+            if len(groups) > 1 or self.stop_event.wait(0.05):
+                break
+        listed_count = len(self.cluster.call_api("GET", f"/v1/titles/{title}")[1].get("replicas", groups))
+        self.record_event("crowd", start, account=title, has_partial_copy=len(groups) > listed_count)
+
+        def play_title(index, player_generator):
+            start_s = player_generator.randrange(CROWD_FILM_DURATION_S // 2 - 15) * 2 + 1
+            account = f"player-{title}-{index}"
+            arguments = [title, "--from", start_s, "--account", account]
+            fields = {"account": account, "title": title, "start_s": start_s, "resumed_id": None}
+            event = self.play_stream(player_generator, arguments, [20], **fields)
+            self.read_stream_state(player_generator, account, event["stream_id"])
+
+        with ThreadPoolExecutor(4) as executor:
+            plays = [executor.submit(play_title, index, random.Random(generator.random())) for index in range(4)]
+            client = GatewayClient(self, generator, f"web-{title}", False)
+            if playback := client.start_playback(title=title):
+                for _ in range(8):
+                    client.fetch_segment(playback, generator.randrange(1, CROWD_FILM_DURATION_S // 2))
+                client.report_position(playback, "stopped")
+        for play in plays:
+            play.result()
+        self.cluster.call_api("DELETE", f"/v1/accounts/{title}/streams")
 
     def run_operator(self, generator, _):
         while not self.stop_event.wait(generator.uniform(3, 12)):
@@ -542,12 +603,13 @@ class Recorder:
         self.kill_processes(*names)
         self.start_processes(*names)
 
-    def cut_links(self, name, peers, duration_s, is_symmetric=True):
-        """Drops the packets of connections from `name` to `peers`, and if `is_symmetric`, from `peers` to `name`."""
+    def cut_links(self, names, peers, duration_s, is_symmetric=True):
+        """Drops the packets of connections from `names` to `peers`, and if `is_symmetric`, from `peers` to `names`."""
         with self.history_lock:
             self.last_table_number += 1
             table = f"inet partition{self.last_table_number}"
-        pairs = [(name, peer) for peer in peers] + [(peer, name) for peer in peers if is_symmetric]
+        pairs = [(name, peer) for name in names for peer in peers]
+        pairs += [(peer, name) for name, peer in pairs if is_symmetric]
         rules = "".join(
             f"ct mark {self.get_group_id(client)} tcp {field} {{ {', '.join(self.ports[server])} }} drop\n"
             for client, server in pairs
@@ -596,12 +658,15 @@ class Recorder:
             )
 
     def inject_power_loss(self, generator):
-        """Kills everything. etcd and one node of each group may lose their data or get old data, or start late."""
+        """Kills everything. etcd and --parity-count nodes of each group may get no data or old data, or start late."""
         with self.topology_lock:
             nodes = generator.sample(poll_status(self.cluster)["nodes"], len(self.nodes))
             self.kill_processes(*self.names)
         directory, etcd_action = self.cluster.directory, generator.choice(["keep", "wipe", "restore", "restore"])
-        victims = {node["group"]: node["name"] for node in nodes}.values()
+        names_by_group = collections.defaultdict(list)
+        for node in nodes:
+            names_by_group[node["group"]].append(node["name"])
+        victims = [name for names in names_by_group.values() for name in names[-self.options.parity_count :]]
         actions = {name: generator.choice(["keep", "late", "wipe", "restore"]) for name in victims}
         actions.update(dict.fromkeys(self.members, etcd_action))
         for name, action in actions.items():
@@ -623,8 +688,10 @@ class Recorder:
         directory, duration_s = self.cluster.directory, generator.choice(durations_s)
         if fault == "power_loss":
             return self.inject_power_loss(generator)
+        if fault in GROUP_OUTAGE_FAULTS:
+            return inject_group_outage(self, generator, fault, group_nodes, [*self.static_titles, LONG_TITLE], get_time)
         if fault.endswith("_burst"):
-            faults = [fault for fault in CONTROL_FAULTS if fault != "kill_all_headends"]
+            faults = [fault for fault in CONTROL_FAULTS if not fault.startswith("kill_all")]
             faults += NODE_FAULTS[:4] * 4 if fault == "fault_burst" else []
             return self.inject_burst(generator, faults, group_nodes)
         disk, old_disk = directory / "data" / name, directory / f"old-{name}"
@@ -642,7 +709,7 @@ class Recorder:
             "cut_gateway_from_headends": self.headends,
         }.get(fault)
         if peers:
-            return self.cut_links(name, peers, duration_s, generator.random() < 0.8)
+            return self.cut_links([name], peers, duration_s, generator.random() < 0.8)
         if fault == "replace_node":
             return self.run_recorded("operate", ["nodes", "replace", name], action="replace")
         names = {
@@ -651,7 +718,8 @@ class Recorder:
             "kill_all_headends": self.headends,
             "wipe_etcd": self.members,
             "restore_etcd": self.members,
-            "two_nodes": generator.sample(group_nodes, 2),
+            "kill_all_gateways": self.gateways,
+            "excess_nodes": generator.sample(group_nodes, self.options.parity_count + 1),
         }.get(fault, [name])
         self.kill_processes(*names)
         if fault in ("wipe_node", "wipe_etcd", "restore_etcd", "old_disk"):
@@ -698,14 +766,17 @@ class Recorder:
         faults = generator.choices(self.options.faults, k=generator.choice([1, 2, 2, 3, 4]))
         if faults[0] in EXCLUSIVE_FAULTS:
             faults = faults[:1]
-        plan, used_domains = [], set()
+        elif self.options.parity_count > 1:
+            faults += generator.choices(NODE_FAULTS, k=len(nodes_by_group))
+        plan, fault_counts = [], collections.Counter()
         for fault in faults:
             group = generator.choice(list(nodes_by_group))
             kind = next((kind for kind in ("gateway", "headend", "etcd") if kind in fault), "node")
             names = nodes_by_group[group] if kind == "node" else [name for name in self.names if kind in name]
-            domain = group if kind == "node" else kind
-            if domain not in used_domains and not (plan and fault in EXCLUSIVE_FAULTS):
-                used_domains.add(domain)
+            names = [name for name in names if all(name != entry[2] for entry in plan)]
+            domain, max_fault_count = (group, self.options.parity_count) if kind == "node" else (kind, 1)
+            if fault_counts[domain] < max_fault_count and not (plan and fault in EXCLUSIVE_FAULTS):
+                fault_counts[domain] += 1
                 plan.append((random.Random(generator.random()), fault, generator.choice(names), nodes_by_group[group]))
         start, description = get_time(), [[fault, name] for _, fault, name, _ in plan]
         print("faults:", description)
@@ -770,7 +841,8 @@ class Recorder:
             self.run_player: 8,
             self.run_limited_account: 2,
             self.run_limited_client: self.options.limited_clients,
-            self.run_crowd: 1,
+            self.run_crowds: 1,
+            self.run_cdn_client: 3 if self.edge_address else 0,
             self.run_operator: 1,
             self.run_long_player: self.options.long_players,
             self.run_revoked_client: 1,
@@ -843,8 +915,9 @@ class Recorder:
 class GatewayClient:
     """One account's sequential requests: links, playbacks, reports, resumes, lists and revocations."""
 
-    def __init__(self, recorder, generator, account, has_failover):
+    def __init__(self, recorder, generator, account, has_failover, cdn_share=0.25):
         self.recorder, self.generator, self.account = recorder, generator, account
+        self.cdn_share = cdn_share if recorder.edge_address else 0
         self.timeout_s = FAILOVER_TIMEOUT_S if has_failover else HANG_TIMEOUT_S
         self.gateway_index, self.links, self.playbacks = generator.randrange(2), [], []
 
@@ -869,14 +942,41 @@ class GatewayClient:
     def fetch_segment(self, playback, number=None):
         rendition = self.generator.randrange(2) if playback["title"] in ("static-0", "static-2", LONG_TITLE) else 0
         number = number or self.generator.randrange(44 if playback["title"].startswith("static") else 5)
+        renditions = slice(rendition, rendition + 1)
 
         def describe_segment(content):
-            return {"films": self.recorder.find_films_of_segment(content, slice(rendition, rendition + 1), number)}
+            return {"films": self.recorder.find_films_of_segment(content, renditions, number)}
 
         if playback["segment_map"]:
             self.fetch_unit(playback, number)
         path = playback["path"] + f"{rendition}/0/{number}.m4s"
+        if playback["is_cdn"]:
+            if not self.list_cdn_paths(playback):
+                return
+            self.fetch_edge_segment(playback, number)
+            path, renditions = playback["cdn_paths"][number], slice(None)
         self.call_gateway("segment", "GET", path, None, describe_segment, number=number, **playback["ids"])
+
+    def list_cdn_paths(self, playback):
+        """Returns the segments of the playback's first variant, or an empty list if its playlists are unavailable."""
+        path = playback["path"] + "master.m3u8"
+        for is_variant in () if playback["cdn_paths"] else (False, True):
+            status, playlist = self.call_gateway("playlist", "GET", path)
+            if status != 200:
+                break
+            paths = [urljoin(path, uri) for uri in parse_playlist_uris(playlist)]
+            path, playback["cdn_paths"] = paths[0], paths if is_variant else []
+        return playback["cdn_paths"]
+
+    def fetch_edge_segment(self, playback, number):
+        def describe_segment(content):
+            return {"films": self.recorder.find_films_of_segment(content, slice(None), number)}
+
+        address, path = self.recorder.edge_address, playback["cdn_paths"][number]
+        fields = {"account": self.account, "number": number, **playback["ids"]}
+        self.recorder.send_recorded(
+            "edge_segment", address, "GET", path, None, self.timeout_s, describe_segment, **fields
+        )
 
     def fetch_segment_map(self, path):
         """Returns the map of the playback's first video track if it lists nodes, or else None."""
@@ -901,22 +1001,23 @@ class GatewayClient:
     def start_playback(self, link=None, title=None):
         is_link_given = bool(link)
         if not is_link_given and (not self.links or self.generator.random() < 0.3):
+            is_cdn = self.generator.random() < self.cdn_share
             status, link = self.call_headend(
                 "sign_link",
                 "POST",
                 "/v1/urls",
-                {"account": self.account, "all_titles": True},
+                {"account": self.account, "all_titles": True, "cdn": is_cdn},
                 lambda link: {"link_id": link["link_id"]},
             )
             if status != 200:
                 return None
-            self.links.append(link)
+            self.links.append({**link, "is_cdn": is_cdn})
         link = link if is_link_given else self.generator.choice(self.links[-2:] + self.links[-1:] * 3)
         previous = self.generator.choice(self.playbacks) if self.playbacks and self.generator.random() < 0.6 else None
         body = {"title": previous["title"] if previous else title or self.recorder.choose_title(self.generator)}
         if previous:
             body["stream_id"] = previous["ids"]["stream_id"]
-        if self.generator.random() < 0.3:
+        if self.generator.random() < 0.3 and not link["is_cdn"]:
             body["delivery"] = "direct"
         status, content = self.call_gateway(
             "start_playback",
@@ -937,7 +1038,9 @@ class GatewayClient:
                 "title": body["title"],
                 "path": path,
                 "segment_map": self.fetch_segment_map(path) if "delivery" in body else None,
-                "ids": {"stream_id": content["stream_id"], "playback": len(self.playbacks)},
+                "is_cdn": link["is_cdn"],
+                "cdn_paths": [],
+                "ids": {"stream_id": content["stream_id"], "playback": len(self.playbacks), "title": body["title"]},
             }
         )
         return self.playbacks[-1]
@@ -1093,6 +1196,7 @@ class Checker:
             if status is None:
                 continue
             self.check_condition("no hang", status != 0 or event["end"] - event["start"] < HANG_TIMEOUT_S - 1, event)
+            status = 503 if operation == "edge_segment" and status == 502 else status
             self.check_condition("API-1 status", status in (0, 200, 403, 404, 409, 503, 504), event)
             if status == 0 and event.get("may_abort"):
                 continue
@@ -1108,7 +1212,9 @@ class Checker:
             if not faults:
                 self.check_condition(f"available without a fault: {operation}", status not in (0, 503, 504), event)
             elif faults <= set(NODE_FAULTS) and operation != "write_title":
-                self.check_condition(f"available with one faulty node: {operation}", status not in (0, 503, 504), event)
+                self.check_condition(
+                    f"available with tolerated faults: {operation}", status not in (0, 503, 504), event
+                )
 
     def check_limits(self):
         stream_ids = {}
@@ -1247,11 +1353,15 @@ class Checker:
                 self.check_playback_start(event, stream, link_states[event["link_id"]])
                 if status == 200:
                     stream = streams.setdefault(event["stream_id"], StreamModel(event))
+                    if stream.playback in playback_starts:
+                        playback_starts[stream.playback]["replacement_time"] = event["end"]
                     stream.playback, stream.may_be_resumed, stream.stop_time = event["playback"], False, None
                     stream.start_time = stream.active_time = event["start"]
                     playback_starts[event["playback"]] = {**event, "films": None}
             elif operation in ("report", "segment"):
                 self.check_playback_request(event, stream, playback_starts[event["playback"]])
+            elif operation == "edge_segment":
+                self.check_edge_segment(event, stream, playback_starts[event["playback"]])
             elif operation == "unit":
                 self.check_unit(event, stream, playback_starts[event["playback"]])
             elif operation == "lookup" and stream:
@@ -1270,7 +1380,7 @@ class Checker:
             if status == 404:
                 self.check_title_is_absent("CAT-3 playback of absent title", event, stream)
         if not stream and status == 200:
-            self.check_title_read("CAT-3 admitted title exists", event, event["title"], range(11))
+            self.check_title_read("CAT-3 admitted title exists", event, event["title"], range(CROWD_FILM + 1))
         if stream and status == 200:
             self.check_position("POS-1 gateway resume", event, stream, event["position_s"])
             self.check_film_is_not_deleted(event, stream)
@@ -1292,6 +1402,16 @@ class Checker:
             self.check_condition("SEC-2 revoked playback gets no unit", event["node_status"] != 200, event)
         if event["node_status"] == 200:
             self.check_segment_bytes("BRIEF-2 unit bytes", event, start)
+
+    def check_edge_segment(self, event, stream, start):
+        end_times = [end for end in (stream.revocation_time, start.get("replacement_time")) if end is not None]
+        if end_times and event["start"] > min(end_times) + CDN_AUTHORIZATION_S:
+            self.check_condition("CDN-1 edge refuses an ended playback", event["status"] != 200, event, f"{end_times=}")
+        elif not (end_times or stream.may_be_revoked or stream.may_be_resumed):
+            self.check_condition("CDN-2 edge accepts the current playback", event["status"] != 403, event)
+        if event["status"] == 200:
+            self.check_segment_bytes("BRIEF-2 edge bytes", event, start)
+        stream.stop_time = None  # An authorization admits the stream again.
 
     def check_playback_request(self, event, stream, start):
         status, is_current = event["status"], event["playback"] == stream.playback
@@ -1357,6 +1477,8 @@ class Checker:
         self.check_responses()
         self.check_limits()
         self.check_stale_entries()
+        for outage in self.select_events("group_outage"):
+            check_group_outage(self, outage)
         events_by_account = collections.defaultdict(list)
         limit_checkers = collections.defaultdict(lambda: LimitChecker(self, set(NODE_FAULTS)))
         for event in self.history:
@@ -1380,6 +1502,8 @@ def print_report(path, example_count):
         print(f"VIOLATION {rule}: {count} of {checker.counts[rule]}")
         for _, event, detail in [entry for entry in checker.violations if entry[0] == rule][:example_count]:
             print("   ", detail, json.dumps(event, default=list)[:520])
+    if crowds := checker.select_events("crowd"):
+        print(f"{sum(crowd['has_partial_copy'] for crowd in crowds)} of {len(crowds)} crowds used a partial copy")
     print(
         f"expected no violation; got {len(checker.violations)} in {sum(checker.counts.values())} checks of "
         f"{len(checker.history)} events with {len(checker.select_events('fault'))} faults"
@@ -1416,6 +1540,14 @@ def check_mutations(path):
         "BRIEF-1 no stall": ("play", lambda event: event.update(stalls=[event["end"]])),
         "BRIEF-2 segment bytes": ("segment", lambda event: event.update(films=[])),
         "BRIEF-2 unit bytes": ("unit", lambda event: event.update(films=[])),
+        "BRIEF-2 edge bytes": ("edge_segment", lambda event: event.update(films=[])),
+        "CDN-1 edge refuses an ended playback": ("edge_segment", lambda event: event.update(status=200, films=[0])),
+        "CDN-2 edge accepts the current playback": ("edge_segment", lambda event: event.update(status=403)),
+        "ISO-1 other groups' viewers do not stall": ("play", lambda event: event.update(stalls=[event["end"]])),
+        "ISO-2 list_positions needs no single group": ("list_positions", lambda event: event.update(status=503)),
+        "ISO-3 start uses another group": ("group_outage", lambda event: event.update(end=event["end"] + 300)),
+        "MOVE-1 viewer leaves a lost group": ("play", lambda event: event.update(units=event["units"][:1])),
+        "MOVE-2 playback leaves a lost group": ("segment", lambda event: event.update(status=503)),
         "SEC-2 revoked playback gets no unit": ("unit", lambda event: event.update(node_status=200)),
         "POS-1 stale only without the group": ("lookup", lambda event: event.get("stream", {}).update(is_stale=True)),
         "POS-1 stopped stream is not stale": ("lookup", lambda event: event.get("stream", {}).update(is_stale=True)),
@@ -1469,12 +1601,15 @@ def record_on_new_cluster(options):
         "headend.catalog.max_storage_overhead": 1.8,
         "node.cache_mib": 4,
     }
-    flag_names = ("groups", "group_size", "spares", "headends", "link_mbit", "metadata_members", "with_tls")
+    flag_names = "groups group_size parity_count spares headends link_mbit metadata_members with_tls".split()
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
         try:
             cluster.up(settings, gateways=2, **{name: getattr(options, name) for name in flag_names})
-            Recorder(cluster, options, enable_client_tls(cluster) if options.with_tls else None).record_history()
+            # The clients use TLS for all servers or for none, and this edge has no certificate.
+            with contextlib.nullcontext() if options.with_tls else run_edge(options.edge, cluster) as edge_address:
+                tls_context = enable_client_tls(cluster) if options.with_tls else None
+                Recorder(cluster, options, tls_context, edge_address).record_history()
         finally:
             cluster.end_processes()
             shutil.copytree(cluster.directory / "logs", options.output_directory / "logs", dirs_exist_ok=True)
@@ -1490,6 +1625,7 @@ def main():
         "duration-s": 300,
         "groups": 3,
         "group-size": 4,
+        "parity-count": 1,
         "spares": 2,
         "headends": 3,
         "link-mbit": 100,
@@ -1507,6 +1643,7 @@ def main():
         type=lambda text: list(filter(None, text.split(","))),
         default=NODE_FAULTS + CONTROL_FAULTS + EXCLUSIVE_FAULTS,
     )
+    parser.add_argument("--edge", choices=EDGE_KINDS, default="nginx")
     parser.add_argument("--with-tls", action="store_true")
     options = parser.parse_args()
     if options.command == "mutate":
