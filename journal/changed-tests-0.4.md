@@ -97,3 +97,28 @@ twice a second. That change has had no second reader.
 
 Under TSan beside other load, `test_another_gateway_takes_over_in_a_full_cluster` found the gateway's CPU full before the group. Its links are now 8 Mbit/s instead of 20, with the same assertions.
 `test_verify_repairs_data_parity_and_manifests` failed in 4 of 11 such runs, and is unchanged: a peer had reset a chain's connection, probably for a missed keepalive, and the scrub reported that first attempt. It now waits for a second.
+
+## Fourth review
+
+Another model-run reviewer, who had written none of them, read these changes. It ran only the experiment of the first row.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `KeepsTwoConnectionsFromEachViewerOfAFullGroup` | Opens its 30,000 connections at 1,000 a second instead of at once | As strict for its subject: the same connections, answers and check that none has ended, which now idle for 10 to 40 s instead of 40 s. It no longer shows that a flood is answered, and it never had a playing viewer. The new `ConnectionBurstTest` has 80; see below |
+| `AFullDiskFailsTheIngestAndLeavesNoFiles` | Its first unit is twice the free space | As strict. The assertions are the same, and the premise no longer depends on the seed |
+| `test_a_loader_that_reaches_no_node_becomes_a_gateway_playback` | Expects one opening and a request with `?delivery=gateway`, instead of a second opening | As strict. Both versions see only the request, and the other three assertions are unchanged. `test_a_conversion_keeps_the_tracks_*` newly checks the reservation. No test requires the query on every later request |
+| `test_repaired_title_plays_without_its_lost_dub` | Plays twice, and searches only the log of the second play | As strict for the loop that it is about, which tries twice a second during a play of 4 s. Weaker otherwise: single attempts during the first play now pass |
+| `test_another_gateway_takes_over_in_a_full_cluster` | Links of 8 Mbit/s instead of 20 | As strict. It still requires that the group, not the gateway, refuses before the takeover |
+| The simulator's `loss_rate` | Loses single packets instead of segments of up to 45 | Right for the test's claim: the share of lost bytes is the same, and independent losses are up to 45 times as frequent. The expected failure on a long path still fails, so the model can still cause a limit. **It no longer covers losses in bursts,** for which the pacer is unchanged: it limited 1 to 5 units in 19 of 64 seeds |
+
+**A burst of connections.** The flood that changed the first test cuts one node off from its peers. That is one faulty node, and stalls nobody. With 80 library viewers on eight links
+of 10 Mbit/s, and simultaneous `HEAD` requests on new connections:
+
+| Connections | Stalled viewers | With the leases disabled |
+|---|---|---|
+| 30,000 to one node | 0 | 0 |
+| 300, 1,000 or 3,000 to each node | 0 | 0 |
+| 10,000 to each node | 80 | 80 |
+
+So the leases add no stall. The last flood needs every link for several seconds, and replies without media are charged to a node's schedule, but not queued in it. At 1 Gbit/s it would be a million connections
+to each node, and a node accepts 200,000. The simulator has no TLS handshakes, so this says nothing about their CPU time.
