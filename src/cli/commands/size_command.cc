@@ -142,8 +142,12 @@ class SizeCommand {
     if (viewer_count_ * (stock_share_ + loader_share_) == 0) return {};
     const double reserved_mbit =
         viewer_count_ * bitrate_mbit_ * (stock_share_ + (kDirectPlaybackShare * loader_share_));
-    const double survivor_count =
-        std::ceil(reserved_mbit / kNewPlaybackShare / std::min(gateway_link_mbit_, gateway_cpu_mbit_));
+    const double gateway_mbit = std::min(gateway_link_mbit_, gateway_cpu_mbit_);
+    if (bitrate_mbit_ * (stock_share_ > 0 ? 1 : kDirectPlaybackShare) > kNewPlaybackShare * gateway_mbit) {
+      ThrowError("such gateways admit no stream of {} Mbit/s; raise --gateway-link-mbit or --gateway-cpu-mbit",
+                 bitrate_mbit_);
+    }
+    const double survivor_count = std::ceil(reserved_mbit / kNewPlaybackShare / gateway_mbit);
     const auto divide = [&](double total) {
       return static_cast<uint64_t>(std::ceil(total / survivor_count / kNewPlaybackShare));
     };

@@ -119,3 +119,9 @@ def test_url_limit_holds_for_all_gateways_together(start_cluster: StartCluster, 
 def test_size_counts_gateways(stock_share: float, loader_share: float, expected_count: int) -> None:
     shares = ["--stock-share", stock_share, "--loader-share", loader_share]
     assert json.loads(run_program("size", "--json", "--viewers", 12000, *shares).stdout)["gateways"] == expected_count
+
+
+@pytest.mark.parametrize("option", ["--gateway-link-mbit", "--gateway-cpu-mbit"])
+def test_size_refuses_gateways_that_are_slower_than_a_stream(option: str) -> None:
+    result = run_program("size", "--viewers", 10, "--stock-share", 1, option, 4, check=False)
+    assert result.returncode == 1 and "such gateways admit no stream of 4 Mbit/s" in result.stderr

@@ -12,6 +12,7 @@ import pytest
 
 from tests.support.fixture_types import StartCluster
 from tests.support.hls_client import HlsClient, count_reservations, issue_url, look_up_stream
+from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
@@ -195,6 +196,15 @@ def test_added_default_subtitles_replace_the_default(cluster: LocalCluster, film
     [_, latest_id] = list_track_ids(cluster, "subtitles")
     cluster.run("tracks", "remove", "film", latest_id)
     assert list_default_languages() == ["de"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: a repeated command changes nothing")
+def test_earlier_default_can_become_the_default_again(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
+    dub = encode_dub(tmp_path / "dub.m4a")
+    for language in ("fr", "de", "fr"):
+        cluster.run("tracks", "add", "film", dub, "--language", language, "--default")
+    if (language := find_default_language(cluster)) != "fr":
+        raise KnownIssue(language)
 
 
 def test_original_source_is_not_added_again(cluster: LocalCluster, tmp_path: Path) -> None:
