@@ -41,6 +41,7 @@ If all viewers seek into the last tenth of a copy that lacks only that, they nee
 - A failed read counted against the node's disk, so the loss of a source would have made all nodes of the target report that they lag.
 - On links of 2 Mbit/s, a silent source node or a second target fault stalled viewers in 7 of 8 simulated runs. A fill kept at least four batches of 256 KiB in flight, which is 4 s of such a link, and
   read-through queued behind them at the target's ingress. A batch is now at most about a quarter of 400 ms of the link, and all 8 pass. Four pieces remain the minimum, so very large units on a slow link could still do this.
+- A tombstone cancelled a fill and removed its file while a write was on its way to the disk, which created the file again outside the index. The rollback simulation found it. `WriteFile` now outlives its caller, and removes such a file.
 
 ## Results
 
@@ -49,10 +50,14 @@ If all viewers seek into the last tenth of a copy that lacks only that, they nee
 | Run | Refusals | Stalled | Start, p99 | Least slack | Partial copies |
 |---|---|---|---|---|---|
 | Simulated, seeds 33 to 35 | 0 | 0 | 0.32 to 0.40 s | 3.2 s | 2 |
+| Library viewers with TLS, one run, before the shorter batches | 0 | 0 | 0.37 s | 2.9 s | Not noted |
 | Loaders with TLS, one run, before feeds could grow | 0 | 0 | 0.79 s | 1.2 s | 2 |
 | Gateway players with TLS, the same | 0 | 0 | 0.16 s | 3.9 s | 0 |
 
 Gateway players needed no partial copy. Their caches share units, so the start rate does not refuse them, and the planner's copies were complete before the source was full.
+
+`stripecast-simulate-crowd --groups 25 --viewers 20000 --arrival-s 20 --early-s 5` has the arrival rate of the full size, 1,000 a second. In one run, all were admitted at their first request, 3,299 onto partial copies, in 8 groups.
+Of the 5,649 that played, none stalled; starts took 0.47 s and 905 seeks 0.36 s at p99. The full size needs over an hour of one busy core, about 12 s for each simulated second, so it cannot play all of its viewers.
 
 ## What remains
 

@@ -151,7 +151,7 @@ Task<> PartialReplica::FetchAndStore(std::vector<PieceId> pieces, Priority prior
 Task<Buffer> PartialReplica::FetchPieces(std::vector<PieceId> pieces, Priority priority) {
   std::optional<ReplicaReader::ViewerRead> viewer_read;
   if (GetUrgency(priority) != kBackground) {
-    viewer_read.emplace().is_hedged = GetUrgency(priority) == kDeadline;
+    viewer_read = ReplicaReader::ViewerRead{.is_hedged = GetUrgency(priority) == kDeadline};
     viewer_read->priority.set_work_class(std::to_underlying(priority.work_class));
     viewer_read->priority.set_time_to_deadline_us(
         (priority.deadline - kReadThroughLeadTime - context_.loop.Now()).count());

@@ -57,6 +57,10 @@ Task<> ReplicaDirectory::RefreshSpace() {
 }
 
 Task<> ReplicaDirectory::WriteFile(ReplicaFile file, uint64_t offset, Buffer data) {
+  return ShieldFromCancellation(RunWrite(file, offset, std::move(data)));
+}
+
+Task<> ReplicaDirectory::RunWrite(ReplicaFile file, uint64_t offset, Buffer data) {
   const uint64_t old_size = file_sizes_[file];
   const uint64_t growth = std::max(old_size, offset + data.size()) - old_size;
   if (growth > space_.free_bytes) {
@@ -66,7 +70,9 @@ Task<> ReplicaDirectory::WriteFile(ReplicaFile file, uint64_t offset, Buffer dat
   }
   space_.free_bytes -= growth;
   SetFileSize(file, old_size + growth);
-  co_return ClassifyWriteResult(co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, std::move(data)));
+  const auto written = co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, std::move(data));
+  if (!HasFile(file)) co_await RemoveFile(file);  // The write may have undone a concurrent removal.
+  co_return ClassifyWriteResult(written);
 }
 
 Task<> ReplicaDirectory::RepairFile(ReplicaFile file, uint64_t offset, Buffer data) {

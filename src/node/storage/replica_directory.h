@@ -53,6 +53,7 @@ class ReplicaDirectory {
   // The disk completes an operation whose caller is cancelled, so the update of the index must not be cancelled with
   // it.
   Task<> ShieldFromCancellation(Task<> operation);
+  Task<> RunWrite(ReplicaFile file, uint64_t offset, Buffer data);
   Task<> RunRepair(ReplicaFile file, uint64_t offset, Buffer data);
   Task<> RunReplacement(ReplicaFile file, Buffer data);
   Task<> RunRename(ReplicaFile old_file, ReplicaFile new_file);

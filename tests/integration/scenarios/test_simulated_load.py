@@ -1,5 +1,7 @@
 """Runs scenarios at full load in the deterministic simulator, so the host's speed does not affect the results."""
 
+import json
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -59,3 +61,12 @@ def test_crowd_for_an_unprepared_title_is_not_refused(tmp_path: Path) -> None:
     report = simulate_scenario(PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, 20, NetworkConditions())
     assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
     assert report["refusal_count"] == 0
+
+
+def test_crowd_that_exceeds_several_start_rates_is_admitted_at_its_first_request() -> None:
+    """One group starts about 14 viewers a second, and 40 arrive. All of them play."""
+    flags = "--groups=6 --headends=2 --link-mbit=1000 --viewers=400 --arrival-s=10".split()
+    report = json.loads(subprocess.check_output([PROGRAM_DIRECTORY / "stripecast-simulate-crowd", *flags]))
+    assert report["admitted_at_first_request"] == report["playing_viewers"] == 400, report
+    assert report["admitted_onto_partial_copies"] > 100 and report["seek_waits"]["count"] > 10, report
+    assert report["stalled_viewers"] == report["wrong_units"] == 0, report

@@ -227,6 +227,10 @@ class CrowdSimulation {
 
 }  // namespace
 
-Json RunCrowdSimulation(const CrowdOptions& options) { return CrowdSimulation(options).Run(); }
+Json RunCrowdSimulation(const CrowdOptions& options) {
+  spdlog::set_level(
+      spdlog::level::off);  // The constructor forms the groups, and the report goes to standard output too.
+  return CrowdSimulation(options).Run();
+}
 
 }  // namespace stripecast
