@@ -75,12 +75,12 @@ def check_group_outage(checker, outage):
             checker.check_condition("ISO-1 other groups' viewers do not stall", not stalls, summary, detail)
         elif event["title"] in served_titles and has_three_groups and event["account"].startswith("player-long"):
             # The other players pause at random times.
-            for stall in stalls:
-                stall_end = next((unit_time for _, unit_time in event["units"] if unit_time > stall), event["end"])
-                has_moved = stall_end <= max(start + MOVE_TIMEOUT_S, stall + MIN_RESPONSE_TIME_S)
-                checker.check_condition(
-                    "MOVE-1 viewer leaves a lost group", has_moved, summary, f"{detail} {stall_end=}"
-                )
+            times = [unit_time for _, unit_time in event["units"]] + [event["end"]]
+            has_moved = all(
+                any(stall < later <= max(start + MOVE_TIMEOUT_S, stall + MIN_RESPONSE_TIME_S) for later in times)
+                for stall in stalls
+            )
+            checker.check_condition("MOVE-1 viewer leaves a lost group", has_moved, summary, detail)
     if not has_three_groups:
         return
 

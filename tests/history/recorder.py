@@ -1546,7 +1546,10 @@ def check_mutations(path):
         "ISO-1 other groups' viewers do not stall": ("play", lambda event: event.update(stalls=[event["end"]])),
         "ISO-2 list_positions needs no single group": ("list_positions", lambda event: event.update(status=503)),
         "ISO-3 start uses another group": ("group_outage", lambda event: event.update(end=event["end"] + 300)),
-        "MOVE-1 viewer leaves a lost group": ("play", lambda event: event.update(units=event["units"][:1])),
+        "MOVE-1 viewer leaves a lost group": (
+            "play",
+            lambda event: event.update(units=event["units"][:1], stalls=list(range(round(event["end"])))),
+        ),
         "MOVE-2 playback leaves a lost group": ("segment", lambda event: event.update(status=503)),
         "SEC-2 revoked playback gets no unit": ("unit", lambda event: event.update(node_status=200)),
         "POS-1 stale only without the group": ("lookup", lambda event: event.get("stream", {}).update(is_stale=True)),
@@ -1607,7 +1610,8 @@ def record_on_new_cluster(options):
         try:
             cluster.up(settings, gateways=2, **{name: getattr(options, name) for name in flag_names})
             # The clients use TLS for all servers or for none, and this edge has no certificate.
-            with contextlib.nullcontext() if options.with_tls else run_edge(options.edge, cluster) as edge_address:
+            edge = contextlib.nullcontext() if options.with_tls else run_edge(options.edge, cluster.gateway_urls)
+            with edge as edge_address:
                 tls_context = enable_client_tls(cluster) if options.with_tls else None
                 Recorder(cluster, options, tls_context, edge_address).record_history()
         finally:
