@@ -23,3 +23,8 @@ Holding back the old nodes' acknowledgements during a move was rejected, because
 **Cause.** The renewal took 3 s, and carried the position of its first attempt. The gateway took the next report for ordinary progress, which it answers at once and sends within 0.5 s.
 
 **Fix.** The first report under each ticket waits for a quorum. Only the recorder checks this.
+
+## A cost of the first fix
+
+While the previous group is being removed, its nodes may refuse the read before a head-end knows of the removal. For up to a minute after the move, a list then marks the right position `is_stale`, and a lookup
+or resume gets `unavailable`. Seed 805 had one such list, 0.3 s before the removal was acknowledged.
