@@ -20,3 +20,15 @@ that warning and the comparison with the exports.
 
 An original video of a ladder that mixes containers was added a second time. The ingest had aligned it with the other sources, so its times and its track id differed. An addition now
 also recognizes a rendition by its `source_sha256`. An equal track is still uploaded, because that repairs a damaged one.
+
+## An unacknowledged addition damaged its title
+
+Rollback seed 89: the group that took an added track lost power before a quorum had its marker, while the title's other copy stored markers with the new revision. After a loss of etcd, that revision
+listed a track without a replica, and the orphan was erased. I first suspected a torn write of the marker log, but a batch there is atomic.
+
+Dropping such a track during the restore would also hide an acknowledged track that was really lost. So the other copies' markers now wait until the added track is durable (`AwaitsAddedTrack`).
+
+## A lookup during a restore undid a change
+
+Rollback seeds 67, 169 and 240, of which CI runs only the first: a change was acknowledged while the group of another copy was unreachable. After a loss of etcd, that group was restored first, and lookups gave its
+earlier revision until the other was. Replacements already waited for every group with the title; now changes of tracks do too (`IsTrackChangePending`).

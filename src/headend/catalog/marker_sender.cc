@@ -67,8 +67,9 @@ bool MarkerSender::AwaitsReadableSuccessor(const proto::TitleRecord& title) cons
 
 bool MarkerSender::IsSendable(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
   if (!IsConfirmed(title)) return false;
+  if (IsServing(replica)) return !AwaitsAddedTrack(title, replica.info().group());
   const bool is_replaced = IsRetiring(replica) && replica.version() != title.current_version();
-  return IsServing(replica) || (IsCurrentVersionDurable(title) && !(is_replaced && AwaitsReadableSuccessor(title)));
+  return IsCurrentVersionDurable(title) && !(is_replaced && AwaitsReadableSuccessor(title));
 }
 
 bool MarkerSender::NeedsConfirmation() const {
@@ -139,7 +140,7 @@ bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const uint64_t revision = replica.pending_marker_revision();
     if (replica.info().group() != group.config.group() || revision == 0) continue;
-    if (!IsServing(replica) && !IsSendable(title, replica)) continue;
+    if (!IsSendable(title, replica)) continue;
     replicas.push_back(&replica);
     Delivery& delivery = deliveries[GetReplicaId(replica)];
     if (delivery.revision != revision) delivery = {revision};
@@ -173,7 +174,7 @@ bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord
   return is_active;
 }
 
-Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
+Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool may_change_tracks) {
   const proto::CatalogStamp stamp = context_.store.state().stamp();
   Result<> result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
   if (result) result = context_.store.CheckEpoch(stamp.epoch());
@@ -184,8 +185,13 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
   if (!confirmed && !IsFirstPublication(title)) co_return confirmed;
   const Result<> witnessed = detector_.CheckHalfOfWitnesses();
 
+  const bool has_waiting_group = std::ranges::any_of(title.replicas(), [&title](const proto::ReplicaRecord& replica) {
+    return IsServing(replica) && AwaitsAddedTrack(title, replica.info().group());
+  });
   result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
+  if (has_waiting_group && result) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
   if (!IsCurrentVersionDurable(title)) co_return result;
+  if (may_change_tracks && !result && IsTrackChangePending(title)) co_return result;
   if (!witnessed) co_return witnessed;
   if (AwaitsReadableSuccessor(title)) {
     co_return MakeError(ErrorCode::kUnavailable,
@@ -201,7 +207,7 @@ Task<> MarkerSender::StorePreparation(proto::TitleRecord title) {
   for (auto& replica : *title.mutable_replicas()) {
     if (IsServing(replica) && replica.pending_marker_revision() != 0) replica.set_needs_marker_quorum(true);
   }
-  const Result<> stored = co_await SendTitleMarkers(std::move(title));
+  const Result<> stored = co_await SendTitleMarkers(std::move(title), /*may_change_tracks=*/false);
   // Only the revisions of confirmed states are ordered.
   co_return stored ? detector_.CheckQuorum() : stored;
 }
@@ -210,6 +216,7 @@ Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::Cat
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
   for (const auto& replica : title.replicas()) {
     if (replica.pending_marker_revision() == 0 || IsServing(replica) != is_serving) continue;
+    if (is_serving && AwaitsAddedTrack(title, replica.info().group())) continue;
     *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
   }
   Result<> result;

@@ -28,7 +28,8 @@ class MarkerSender {
 
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
   // publication or deletion of the last version, and the withdrawal of all others, would survive the loss of etcd.
-  Task<> SendTitleMarkers(proto::TitleRecord title);
+  // With `may_change_tracks`, it also fails while IsTrackChangePending holds.
+  Task<> SendTitleMarkers(proto::TitleRecord title, bool may_change_tracks);
   // Does the same, but succeeds only once the title's preparation would survive that loss too. One group with
   // each part suffices, because a restore reads every group and takes the count of the latest marker.
   Task<> StorePreparation(proto::TitleRecord title);

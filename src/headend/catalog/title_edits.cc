@@ -83,6 +83,20 @@ proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32
   return replica;
 }
 
+bool AwaitsAddedTrack(const proto::TitleRecord& title, GroupIndex group) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  if (version == nullptr || version->track_revisions_size() < 2) return false;
+  PartSet pending_parts;
+  PartSet durable_parts;
+  size_t own_part_end = 0;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (!IsServing(replica) || replica.version() != title.current_version()) continue;
+    (replica.needs_marker_quorum() ? pending_parts : durable_parts).set(GetPartIndex(replica));
+    if (replica.info().group() == group) own_part_end = std::max<size_t>(own_part_end, GetPartIndex(replica) + 1);
+  }
+  return ((pending_parts & ~durable_parts) >> own_part_end).any();
+}
+
 bool IsCurrentVersionDurable(const proto::TitleRecord& title) {
   PartSet durable_parts;
   for (const auto& replica : title.replicas()) {
@@ -96,6 +110,14 @@ bool IsWithdrawalPending(const proto::TitleRecord& title) {
     return replica.version() != title.current_version() && replica.state() == proto::REPLICA_STATE_RETIRING &&
            replica.needs_marker_quorum();
   });
+}
+
+bool IsTrackChangePending(const proto::TitleRecord& title) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  return version != nullptr && version->track_revisions_size() > 1 &&
+         std::ranges::any_of(title.replicas(), [](const proto::ReplicaRecord& replica) {
+           return IsServing(replica) && replica.needs_marker_quorum();
+         });
 }
 
 bool MayBeReinstated(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {

@@ -32,9 +32,16 @@ proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32
 // Returns whether a write quorum has the commit marker of a serving replica, for each part that has one. It
 // is false while IsReinstatementPending holds.
 bool IsCurrentVersionDurable(const proto::TitleRecord& title);
+
+// Returns whether the markers of `group` must wait for those of a track that was added in another group. They name the
+// current revision, so a restore that found only them would list that track without a replica. Only tracks beyond
+// those of `group` count, so that two groups never wait for each other.
+bool AwaitsAddedTrack(const proto::TitleRecord& title, GroupIndex group);
 // Returns whether a group with a replica of a replaced or deleted version may not know that. After a loss of etcd, it
 // would serve that version for as long as the other groups are unreachable.
 bool IsWithdrawalPending(const proto::TitleRecord& title);
+// The same for a group with a copy of the current version and its latest track revision.
+bool IsTrackChangePending(const proto::TitleRecord& title);
 
 // Returns whether `replica` belongs to a version whose successor is lost, and its nodes may never have stored that
 // replacement. If so, it was not acknowledged, and the replica's version becomes current again.

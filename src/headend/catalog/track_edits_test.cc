@@ -193,6 +193,21 @@ TEST(TrackEditsTest, AChangeIsDurableOnlyWhenEveryTrackHasItsNewMarker) {
   EXPECT_FALSE(IsCurrentVersionDurable(title.record));
 }
 
+TEST(TrackEditsTest, OtherCopiesGetNoMarkerBeforeAnAddedTrackIsDurable) {
+  TrackTitle title;
+  title.CopyTo(1);
+  ASSERT_TRUE(title.AddAudio("b", /*group=*/1));
+  EXPECT_TRUE(AwaitsAddedTrack(title.record, 0));
+  EXPECT_FALSE(AwaitsAddedTrack(title.record, 1));
+  for (auto& replica : *title.record.mutable_replicas()) {
+    if (replica.info().group() == 1) replica.clear_needs_marker_quorum();
+  }
+  EXPECT_FALSE(AwaitsAddedTrack(title.record, 0));
+  EXPECT_TRUE(IsTrackChangePending(title.record));
+  for (auto& replica : *title.record.mutable_replicas()) replica.clear_needs_marker_quorum();
+  EXPECT_FALSE(IsTrackChangePending(title.record));
+}
+
 TEST(TrackEditsTest, AddingAListedTrackChangesNothingUnlessItIsDamaged) {
   TrackTitle title;
   ASSERT_TRUE(title.AddAudio("b"));
