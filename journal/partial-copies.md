@@ -58,6 +58,8 @@ Gateway players needed no partial copy. Their caches share units, so the start r
 
 `stripecast-simulate-crowd --groups 25 --viewers 20000 --arrival-s 20 --early-s 5` has the arrival rate of the full size, 1,000 a second. In one run, all were admitted at their first request, 3,299 onto partial copies, in 8 groups.
 Of the 5,649 that played, none stalled; starts took 0.47 s and 905 seeks 0.36 s at p99. The full size needs over an hour of one busy core, about 12 s for each simulated second, so it cannot play all of its viewers.
+My one run at 125 groups, with `--sampled-share 0.003 --early-s 3` and before feeds could grow, was ended after 260 of its 330 s. All 259,754 viewers until then were admitted at their first request,
+3,136 onto partial copies, in 26 groups. The stalls are counted only at the end, so that run says nothing about them.
 
 ## What remains
 
