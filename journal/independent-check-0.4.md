@@ -40,6 +40,7 @@ A lost group always returns, after at most 25 s: no run abandons one. No run of 
 | 804 | With partial copies, without the fixes; 5 of 7 crowds used one | 3 of 4, 30 Mbit/s | 28 of nodes, head-ends, etcd and gateways | 1 status | 222,922 |
 | 805 | With partial copies, and findings 1 to 4 fixed | 4 of 3 | 45 | 1 needless `is_stale` | 234,406 |
 | 806 | The same | 3 of 5+2 | 42, with outages of groups and of all gateways | 0 | 243,042 |
+| 807, for 90 s | The same; 4 of 4 crowds used a partial copy | 4 of 4, 30 Mbit/s | 6: kills of a node, a group or all gateways | 1 resume got 404 | 78,248 |
 
 The new fault kinds changed the sequence that a seed draws. `mutate` detects all 32 falsifications in the second record of seed 801. No run had a wrong byte, a lost title or revocation, or an unexcused stall.
 
@@ -55,6 +56,7 @@ Ten files of `scenarios/faults` with slow links, partitions, spares and groups o
 | 4 | While no gateway was up, nginx answered 500 to a miss with a stored authorization | It answers 503. Only the recorder checks this |
 | 5 | [A start gets 400 during a restore](bugs/catalog-stub-rendition-lasts-no-time.md) | Open |
 | 6 | [Two groups never exchange a missed idempotency key](bugs/shards-unknown-after-two-faults.md#second-reading) | Open |
+| 7 | [A resume got 404 during a replacement](bugs/streams-resume-during-replacement-is-not-found.md) | Open, without a test |
 
 The 11 starts of seed 801 were for a title that a rebalance had just moved to the lost group. Its complete old copy was still pinned in a healthy group, but a retiring replica takes no new streams,
 as the API documents. The rule now counts only the other replicas. Using such a copy in an outage would be an improvement.
