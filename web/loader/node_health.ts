@@ -23,8 +23,12 @@ export class NodeHealth {
     return this.unitCountWithoutNodes >= MAX_UNITS_WITHOUT_NODES;
   }
 
-  suspectNode(server: string, nowMs: number): void {
-    if (!this.isSuspected(server)) this.recordFailure(server, nowMs);
+  /**
+   * A unit that was requested before the node's last failure does not count: video and audio wait through the same
+   * silence, and a probe can be answered between their failovers.
+   */
+  suspectNode(server: string, requestMs: number, nowMs: number): void {
+    if (!this.isSuspected(server) && this.isAfterLastFailure(server, requestMs)) this.recordFailure(server, nowMs);
   }
 
   /** Takes a map's word that a node is unavailable, unless the loader has its own evidence. */
@@ -57,8 +61,11 @@ export class NodeHealth {
    */
   recordCompletedUnit(server: string | null, requestMs: number): void {
     if (server === null) ++this.unitCountWithoutNodes;
-    else if (requestMs > (this.nodes.get(server)?.failureMs ?? -Infinity))
-      this.nodes.set(server, { failureCount: 0, probeMs: null });
+    else if (this.isAfterLastFailure(server, requestMs)) this.nodes.set(server, { failureCount: 0, probeMs: null });
+  }
+
+  private isAfterLastFailure(server: string, requestMs: number): boolean {
+    return requestMs > (this.nodes.get(server)?.failureMs ?? -Infinity);
   }
 
   private recordFailure(server: string, nowMs: number): void {

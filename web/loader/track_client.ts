@@ -111,9 +111,10 @@ export class TrackClient {
       if (isRejected || version > (this.map.nodes?.group_version ?? Infinity)) this.refreshMap();
       return false;
     };
+    const requestMs = performance.now();
     const onSuspected = (source: RequestSource): void => {
       if (source.role === "gateway") return this.gateways.avoidGateway(source.server);
-      this.health.suspectNode(source.server, performance.now());
+      this.health.suspectNode(source.server, requestMs, performance.now());
       this.startProbes();
     };
     this.startProbes();

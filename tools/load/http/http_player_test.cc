@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "tools/load/http/node_health.h"
 #include "tools/load/http/quality_selector.h"
 #include "tools/load/http/server_selector.h"
 
@@ -68,6 +69,18 @@ TEST(GatewayOrderTest, SeedsGiveEveryOrderAndConcurrentFailuresAdvanceItOnce) {
     orders.insert(names);
   }
   EXPECT_EQ(orders, (std::set<std::string>{"abca", "acba", "bacb", "bcab", "cabc", "cbac"}));
+}
+
+TEST(NodeHealthTest, OneSilenceCountsOnceForAllUnitsThatWaitedThroughIt) {
+  const ServerHandle node = CreateServers({"http://127.0.0.1:1"}, /*is_gateway=*/false).front();
+  NodeHealth health;
+  EXPECT_TRUE(health.SuspectNode(node, TimePoint(0ms), TimePoint(750ms)));
+  EXPECT_TRUE(health.StartProbe(node, TimePoint(750ms)));
+  health.FinishProbe(node, /*is_answered=*/true, TimePoint(760ms));
+  EXPECT_FALSE(health.SuspectNode(node, TimePoint(70ms), TimePoint(820ms)));
+  EXPECT_FALSE(health.IsSuspected(node));
+  EXPECT_TRUE(health.SuspectNode(node, TimePoint(830ms), TimePoint(1580ms)));
+  EXPECT_FALSE(health.StartProbe(node, TimePoint(1580ms)));
 }
 
 }  // namespace

@@ -15,9 +15,9 @@ class NodeHealth {
   }
   [[nodiscard]] bool IsEveryNodeUnreachable() const { return unit_count_without_nodes_ >= kMaxUnitsWithoutNodes; }
 
-  // Returns false if the node is suspected already.
-  bool SuspectNode(const ServerHandle& server, TimePoint now) {
-    if (IsSuspected(server)) return false;
+  // Returns false if the node is suspected already, or has failed since `request_time`.
+  bool SuspectNode(const ServerHandle& server, TimePoint request_time, TimePoint now) {
+    if (IsSuspected(server) || request_time <= nodes_[server.get()].failure_time) return false;
     RecordFailure(nodes_[server.get()], now);
     return true;
   }

@@ -96,9 +96,10 @@ TransferRequest TrackClient::PlanTransfer(const FileRequest& segment) {
     if (!source.server->is_gateway) HandleNodeResponse(response);
     return source.server->is_gateway && is_final(source, response);
   };
-  request.on_suspected = [this, avoid_gateway = std::move(request.on_suspected)](const Source& source) {
+  request.on_suspected = [this, request_time = loop_.Now(),
+                          avoid_gateway = std::move(request.on_suspected)](const Source& source) {
     if (source.server->is_gateway) return avoid_gateway(source);
-    if (nodes_.health.SuspectNode(source.server, loop_.Now()))
+    if (nodes_.health.SuspectNode(source.server, request_time, loop_.Now()))
       context_.log.RecordEvent("exclude {} loader", source.slot);
     StartProbes();
   };

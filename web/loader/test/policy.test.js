@@ -100,7 +100,7 @@ test("a silent server keeps its oldest attempt and its newest", () => {
 
 test("a suspected node is probed at once, then ever less often, and returns when it answers", () => {
   const health = new NodeHealth();
-  health.suspectNode("node", 0);
+  health.suspectNode("node", 0, 0);
   const probeSeconds = [];
   for (let nowMs = 0; probeSeconds.length < 6; nowMs += 1000) {
     if (!health.startProbe("node", nowMs)) continue;
@@ -115,11 +115,22 @@ test("a suspected node is probed at once, then ever less often, and returns when
 
 test("only a unit that was requested after a node's failure ends its suspicion", () => {
   const health = new NodeHealth();
-  health.suspectNode("node", 100);
+  health.suspectNode("node", 0, 100);
   health.recordCompletedUnit("node", 50);
   assert.ok(health.isSuspected("node"));
   health.recordCompletedUnit("node", 150);
   assert.ok(!health.isSuspected("node"));
+});
+
+test("one silence of a node counts once for all units that waited through it", () => {
+  const health = new NodeHealth();
+  health.suspectNode("node", 0, 750);
+  assert.ok(health.startProbe("node", 750));
+  health.finishProbe("node", true, 760);
+  health.suspectNode("node", 70, 820);
+  assert.ok(!health.isSuspected("node"));
+  health.suspectNode("node", 830, 1580);
+  assert.ok(health.isSuspected("node") && !health.startProbe("node", 1580));
 });
 
 test("nodes count as unreachable after six units without any answer of theirs", () => {
