@@ -3,11 +3,14 @@
 Standard input is a socket, on which the program serves the subset of mpv's JSON protocol that IpcPlayer uses.
 """
 
+import contextlib
 import json
 import socket
 import sys
 import threading
+import time
 from collections import deque
+from pathlib import Path
 from typing import Any
 
 import gi  # type: ignore[import]
@@ -16,12 +19,27 @@ gi.require_version("Gst", "1.0")
 from gi.repository import GLib, Gst  # type: ignore[import]  # noqa: E402
 
 
+def wait_for_other_threads(_pad: Any, info: Any) -> Any:
+    """Holds a seek, after adaptivedemux2 has paused its scheduler, until each other thread has been idle once.
+
+    GStreamer 1.22 fails to cancel a request that its download thread, which has no name, has not yet taken from its
+    queue. See journal/bugs/player-gstreamer-seek-race.md.
+    """
+    if info.get_event().type == Gst.EventType.FLUSH_START:
+        for task in Path("/proc/self/task").iterdir():
+            with contextlib.suppress(OSError):  # The thread has exited.
+                while int(task.name) != threading.get_native_id() and ") S " not in (task / "stat").read_text():
+                    time.sleep(0.001)
+    return Gst.PadProbeReturn.OK
+
+
 class Pipeline:
     def __init__(self, element_name: str) -> None:
         self.speed = 1.0
         self.pending_seeks: deque[int] = deque(maxlen=1)
         GLib.timeout_add(20, self.start_pending_seek)
         self.video_sink = Gst.ElementFactory.make("fakevideosink")
+        self.video_sink.get_static_pad("sink").add_probe(Gst.PadProbeType.EVENT_FLUSH, wait_for_other_threads)
         self.playbin = Gst.ElementFactory.make(element_name)
         self.playbin.set_property("video-sink", self.video_sink)
         self.playbin.set_property("audio-sink", Gst.ElementFactory.make("fakeaudiosink"))
