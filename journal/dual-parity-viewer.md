@@ -33,7 +33,27 @@ Now a hop that only waits also answers, and names the upstream slot that it awai
 | Only a late hop answers | 14 | 3.4 to 18; two not within 20 |
 | Silence counts too (chosen) | 0 | 3.4 to 20; one not within 20 |
 
-The detection needs a backlog of 1 s, which hedged requests keep draining. So `ADegradedGroupSuspectsALaggingNode`, which allows 20 s, still fails that check with 3 of 20 seeds.
+### Hedged requests hide the backlog
+
+The detection needed a backlog of 1 s. In a failing seed, the slow node had `has_slow_link` for 19 s, while hedged requests and bypasses held its backlog between 0 and 0.84 s.
+Now any backlog suffices if the link has been slow for 4 s and the node sends less than a third of what most peers send. A lower threshold for all nodes was rejected without a trial, since it would apply to every short burst.
+
+| In the same 120 seeds | The node lags after, s | Not within 20 s | Stalls |
+|---|---|---|---|
+| A backlog of 1 s | 3.4 to 18.8, median 10.5 | 3 | 2 |
+| Or a lasting slow link (chosen) | 3.4 to 11.4, median 5.4 | 0 | The same 2 |
+
+### The hop before a slow link blamed itself
+
+In those two stalls, both senders spent both of their bypasses on healthy hops. A slow link also receives slowly, so the hop before it had unsent output and answered first that it was late.
+
+| A hop with unsent output names | Stalls in 300 seeds |
+|---|---|
+| Itself | 3 |
+| Its downstream hop, unless its own queue is saturated | 0 |
+| Its downstream hop, if its own link is at full rate (chosen, as the more direct evidence) | 0 |
+
+`ADegradedGroupBypassesAndSuspectsALaggingNode` checks both properties on 22 seeds. Seed 19 failed by the first cause, and seed 22 by the second.
 
 ## The Q prefix
 

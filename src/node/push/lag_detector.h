@@ -37,6 +37,7 @@ class LagDetector {
   bool is_lagging_ = false;  // Until a probe passes.
   bool has_frequent_pauses_ = false;
   TimePoint probe_time_ = TimePoint::max();
+  TimePoint fast_link_time_;  // Of the last update without has_slow_link.
   int failed_probe_count_ = 0;
 };
 

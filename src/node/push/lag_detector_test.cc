@@ -65,6 +65,21 @@ TEST_F(LagDetectorTest, BesideOneSlowPeerOnlyAMuchSlowerNodeLags) {
   }
 }
 
+TEST_F(LagDetectorTest, AShortBacklogSufficesOnALastingSlowLinkThatSendsMuchLessThanItsPeers) {
+  for (proto::NodeLoad& load : healthy_loads_) load.set_egress_bytes_per_second(100);
+  proto::NodeLoad load = MakeLoad(0.1, 0.2);
+  detector_.Update({load, healthy_loads_}, kNow);
+  load.set_has_slow_link(true);
+  const auto is_lagging = [&](float egress_bytes_per_second, Duration elapsed) {
+    load.set_egress_bytes_per_second(egress_bytes_per_second);
+    detector_.Update({load, healthy_loads_}, kNow + elapsed);
+    return detector_.is_lagging();
+  };
+  EXPECT_FALSE(is_lagging(20, 3s));
+  EXPECT_FALSE(is_lagging(50, 4s));
+  EXPECT_TRUE(is_lagging(20, 5s));
+}
+
 TEST_F(LagDetectorTest, FrequentPausesLagUnlessThePeersHaveThemToo) {
   proto::NodeLoad load = MakeLoad(1, 0);
   load.set_pause_share(0.3);

@@ -166,7 +166,12 @@ void ChainExecutor::AnswerProgressQuery(const proto::ChainMessage& query) {
   proto::ChainMessage answer;
   answer.set_chain_id(hop.id);
   answer.set_is_late(!hop.partial->HasLocalPieces() || hop.sent_length < hop.partial->output_length());
-  answer.set_faulty_slots(hop.partial->GetAwaitedSlots());
+  // If this node's link is at full rate, unsent output waits for the link of the downstream hop. A late answer names
+  // that hop, or no slot if this node is the cause.
+  const bool is_downstream_late =
+      hop.partial->HasLocalPieces() && egress_.IsAtFullRate() && hop.task.downstream_slot() != query.sender_slot();
+  const SlotMask late_slot = is_downstream_late ? GetSlotBit(hop.task.downstream_slot()) : 0;
+  answer.set_faulty_slots(answer.is_late() ? late_slot : hop.partial->GetAwaitedSlots());
   links_.Send(query.sender_slot(), answer);
 }
 
@@ -195,7 +200,10 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
   if (message.body_case() == proto::ChainMessage::kIsLate) {
     const auto hop = hops_.find(message.chain_id());
     if (hop == hops_.end()) return;
-    if (message.is_late()) return ReportLateHop(hop->second, message.sender_slot());
+    if (message.is_late()) {
+      const SlotMask late_slot = message.faulty_slots();
+      return ReportLateHop(hop->second, late_slot != 0 ? std::countr_zero(late_slot) : message.sender_slot());
+    }
     hop->second.waiting_slots |= GetSlotBit(message.sender_slot());
     hop->second.awaited_slots |= message.faulty_slots();
     return;

@@ -56,7 +56,7 @@ class ChainExecutor : private PeerLinks::Observer {
   void CancelRequest(RequestId id);
   // Reorders the waiting reads and transfers of all hops.
   void SetPriority(RequestId id, const Priority& priority) { UpdateRequest(id, priority); }
-  // Asks the hops which of them holds up the chain. `on_found` runs later, with the first that answers that it does.
+  // Asks the hops which of them holds up the chain. `on_found` runs later, with the first that an answer names, if any.
   // A slow link also delays that answer, so a repeated call takes a hop that another awaits and that has not answered.
   void FindLateHop(RequestId id, Callback<SlotIndex> on_found);
 

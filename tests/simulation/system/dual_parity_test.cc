@@ -35,24 +35,19 @@ class DualParityGroupTest : public ContinuityFixture {
   }
 };
 
-TEST_F(DualParityGroupTest, ADegradedGroupSuspectsALaggingNode) {
-  PlayThroughDeadSlot1AndSlowSlot4();
-  EXPECT_EQ(GetNode(0).FindMembership()->GetSuspectedSlots(), GetSlotBit(1) | GetSlotBit(4));
-  ExpectContinuity(12);
-}
-
 // The parameter is the seed, which decides the chains that meet the slow node before its group suspects it.
 class DualParitySlowLinkTest : public DualParityGroupTest, public testing::WithParamInterface<uint64_t> {
  protected:
   DualParitySlowLinkTest() : DualParityGroupTest(GetParam()) {}
 };
 
-TEST_P(DualParitySlowLinkTest, ChainsBypassAHopWhoseAnswerIsLate) {
+TEST_P(DualParitySlowLinkTest, ADegradedGroupBypassesAndSuspectsALaggingNode) {
   PlayThroughDeadSlot1AndSlowSlot4();
+  EXPECT_EQ(GetNode(0).FindMembership()->GetSuspectedSlots(), GetSlotBit(1) | GetSlotBit(4));
   ExpectContinuity(12);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DualParitySlowLinkTest, testing::Range<uint64_t>(2, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, DualParitySlowLinkTest, testing::Range<uint64_t>(1, 23));
 
 TEST_F(DualParityGroupTest, NoNodeReceivesMoreThanOneUnitForEachResult) {
   for (const SlotIndex slot : {1, 4}) GetNode(slot).Kill();
