@@ -57,10 +57,10 @@ def lose_added_rendition(cluster):
     cluster.run("titles", "prepare", "film", "--replicas", 2)
     wait_until(lambda: set(list_replica_groups(cluster, "film")) == {0, 1}, "both groups have the title")
     surviving_nodes, lost_nodes = list_group_nodes(cluster, 0), list_group_nodes(cluster, 1)
-    fail_nodes(cluster, *surviving_nodes[1:])
+    fail_nodes(cluster, surviving_nodes[1])  # A degraded group stores markers, but takes no track.
     cluster.run("tracks", "add", "film", generate_film(cluster, "high.mp4", 20, 2))
     cluster.kill_processes(*lost_nodes)
-    cluster.start_processes(*surviving_nodes[1:])
+    cluster.start_processes(surviving_nodes[1])
     abandonment = ("groups", "abandon", 1, "--accept-data-loss")
     wait_until(lambda: cluster.attempt(*abandonment).returncode == 0, "group 1 is abandoned", 40, 1)
     wait_for_redundancy(cluster, 1)

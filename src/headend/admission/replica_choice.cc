@@ -53,11 +53,15 @@ std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   return indexes;
 }
 
+Duration LimitToRendition(const proto::RenditionInfo& rendition, Duration position) {
+  return rendition.duration_us() == 0 ? position : std::min(position, Duration(rendition.duration_us()));
+}
+
 Duration LimitToCurrentVersion(const proto::TitleRecord& title, const proto::StreamRecord& record) {
   Duration position(record.position_us());
   const proto::TitleInfo* version = FindCurrentVersion(title);
   if (version == nullptr || version->version() < record.ticket().title_version()) return position;
-  for (const auto& rendition : version->renditions()) position = std::min(position, Duration(rendition.duration_us()));
+  for (const auto& rendition : version->renditions()) position = LimitToRendition(rendition, position);
   return position;
 }
 

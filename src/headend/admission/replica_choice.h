@@ -17,6 +17,8 @@ std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version);
 // Returns the position of `record`, or the end of the shortest rendition of the current version of `title` if that is
 // earlier. A record of a later version than `title` has is not limited.
 Duration LimitToCurrentVersion(const proto::TitleRecord& title, const proto::StreamRecord& record);
+// Returns `position`, but at most the end of `rendition`. That is unknown for the stub that a restore may leave.
+Duration LimitToRendition(const proto::RenditionInfo& rendition, Duration position);
 
 // Returns true if the title of `ticket` was deleted, and another film was then saved under its name.
 bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket);

@@ -84,7 +84,8 @@ Result<Operation::Admit> MakeAdmission(const CatalogView& catalog, const proto::
   }
   const double duration_s =
       ToSeconds(Duration(version->renditions(static_cast<int>(request.rendition())).duration_us()));
-  if (request.start_s() < 0 || request.start_s() > duration_s) {
+  // The duration of a stub is 0, which means unknown.
+  if (request.start_s() < 0 || (duration_s > 0 && request.start_s() > duration_s)) {
     return MakeError(ErrorCode::kInvalidArgument, "cannot start \"{}\" at {} s: it lasts {} s", request.title(),
                      request.start_s(), duration_s);
   }
@@ -152,6 +153,7 @@ Result<> DescribeTracks(const proto::TitleRecord& title, const proto::TitleInfo&
 // Returns all slots but the two that send the first units from `position_us` on, if the units are about equally long.
 SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int64_t duration_us) {
   constexpr double kRoundingMargin = 0.01;  // A stored position is the start of a unit.
+  if (duration_us == 0) return 0;
   const double share = static_cast<double>(position_us) / static_cast<double>(duration_us);
   SlotMask needed_slots = 0;
   for (auto unit = static_cast<UnitIndex>((std::min(share, 1.0) * map.unit_count) + kRoundingMargin);
@@ -169,8 +171,8 @@ Duration GetResumePosition(const CatalogView& catalog, const proto::StreamRecord
     return LimitToCurrentVersion(*title, record);
   }
   const proto::RenditionInfo* rendition = FindRendition(catalog, record.ticket());
-  return Duration(rendition == nullptr ? record.position_us()
-                                       : std::min(record.position_us(), rendition->duration_us()));
+  const Duration position(record.position_us());
+  return rendition == nullptr ? position : LimitToRendition(*rendition, position);
 }
 
 const char* GetStateName(const proto::StreamRecord& record) {
@@ -202,7 +204,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
   const StripeMap map{GetErasureScheme(view->config), ticket.seed(), rendition->unit_count()};
   grant.set_deferrable_slots(EstimateDeferrableSlots(map, record.position_us(), rendition->duration_us()));
-  grant.set_start_s(ToSeconds(Duration(std::min(record.position_us(), rendition->duration_us()))));
+  grant.set_start_s(ToSeconds(LimitToRendition(*rendition, Duration(record.position_us()))));
   grant.set_bits_per_second(HasTracks(ticket) ? ticket.reserved_bits_per_second() : GetMeanBitrate(*rendition));
   grant.set_is_paused(record.is_paused());
   grant.set_has_player_report(ticket.link_id() != 0 && HasPlayerReport(record));

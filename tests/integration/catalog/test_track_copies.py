@@ -4,12 +4,10 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-import pytest
 
 from tests.support.api_calls import wait_for_catalog
 from tests.support.etcd_faults import erase_etcd
 from tests.support.fixture_types import MakeFilm, StartCluster
-from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, encode_media
 from tests.support.polling import wait_until
@@ -126,7 +124,6 @@ def test_repaired_title_plays_without_its_lost_dub(
     wait_until(lambda: len(list_replicas(cluster, "film")) == 2, "only the repaired tracks remain")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: the stub of a rendition lasts 0 s")
 def test_start_is_valid_while_a_restore_lacks_its_rendition(start_cluster: StartCluster) -> None:
     cluster = start_cluster(groups=2, group_size=4, spares=0, gateways=0)
     lose_added_rendition(cluster)
@@ -135,6 +132,4 @@ def test_start_is_valid_while_a_restore_lacks_its_rendition(start_cluster: Start
     cluster.start_processes("etcd-0", "headend-0")
     wait_for_catalog(cluster)
     status, content = cluster.call_api("POST", "/v1/streams", {"title": "film", "rendition": 1, "start_s": 4})
-    if status == 400 and "it lasts 0 s" in content["error"]["message"]:
-        raise KnownIssue(content)
     assert status in (200, 503), content

@@ -104,9 +104,8 @@ def test_two_lost_disks_are_reported_and_repaired_from_the_source(
 def test_double_failures_are_repaired_from_another_replica(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(groups=2, group_size=3, spares=2, gateways=0)
     cluster.run("ingest", make_film(60, 2), "--title", "film")
-    source_group, group = (0, 1) if list_replica_files(cluster.get_node(0, 0)) else (1, 0)
-    cluster.play("film").wait_for_unit(0)  # The stream keeps the drained replica in existence.
-    cluster.run("groups", "drain", source_group)
+    group = 1 if list_replica_files(cluster.get_node(0, 0)) else 0
+    cluster.run("titles", "prepare", "film", "--replicas", 2)
     nodes = [cluster.get_node(group, slot) for slot in range(3)]
     wait_until(lambda: all(list_replica_files(node, "*.manifest") for node in nodes), "the title is copied")
     paths = [list_replica_files(node, "*.layer0")[0] for node in nodes[:2]]
