@@ -54,3 +54,39 @@ The product's own faults that the run showed:
 - 8,788 of all 14,339 refusals named the CPU, although a node's process used 0.5 cores.
 
 The [table of where the time goes](where-the-time-goes.md) is from this run.
+
+### 3 and 4. The peak with both layouts: both failed
+
+Build `10057268`, with the new pricing, cheaper starts, peer leases and moves, but before the changes of the data path. Both runs had the same machines and the same faults as run 2, and a fresh machine replaced the destroyed one in between. In the reports, a
+missing machine's address is replaced with its role.
+
+**Wrong guess:** that machines of 8 cores would lose less to the hypervisor. They lost more, 1.1 to 1.2 cores on average against 0.8 to 0.9, and the median link stayed at 2.7 Gbit/s. The 4 slowest of 54 nodes and 2 of 42 viewer machines were discarded. Every holder had sent at least 1.88 Gbit/s.
+
+| | Run 2, 7+1 | Run 3, 7+1 | Run 4, 10+2 |
+|---|---|---|---|
+| **Stalled viewers** | **1,339** | **765** | **19** |
+| Wrong units, wrong positions, unreadable titles | 0 | 0 | 0 |
+| Mean viewers, of 11,900 required | 11,786 | 11,856 | 11,659 |
+| `top_quality_share`, of 0.97 required | 0.968 | 0.997 | 0.822 |
+| `system_link_efficiency` | 0.475 | 0.484 | 0.390 |
+| Refusals for CPU time; for links | 8,788; 5,551 | 200; 4,043 | 2,020; 53,697 |
+| Admission of an HTTP player: median, p99 (s) | 0.27, 1.5 | 0.26, 1.3 | 0.21, 1.1 |
+| Start: median, p99 (s) | 0.43, 3.8 | 0.43, 4.7 | 0.34, 1.6 |
+| Seek: median, p99 (s) | 0.05, 1.4 | 0.06, 1.4 | 0.04, 0.7 |
+| The slower rebuild (Mbit/s) | 270 | 240 | 431 |
+
+| Run | Viewers | Evidence |
+|---|---|---|
+| 3 | 733 | On five viewer machines, each while it lost 3.3 to 4.1 cores. They received 1,030 to 1,180 Mbit/s instead of 1,270, and retransmitted 7 to 18 times as much. Their stalls were spread over all groups |
+| 3 | About 30 | 11 on a sixth machine that retransmitted four times as much, and single ones elsewhere, many of them players without the loader. Not examined further |
+| 4 | About 15 | From 170 to 181 s. Two nodes of one group lost over 4 cores each, and their egress fell to 45 and 160 Mbit/s. The first was suspected at 172 s and the second at 177 s. **10+2 promises to survive two slow nodes, so this is a miss.** A gateway had been killed at 160 s, and the group was full |
+| 4 | About 4 | Players without the loader, at their second segment after the seek burst, while a node was suspected for 2.5 s |
+
+In both runs, no viewer began to stall from 90 to 120 s, which covers the partition and the start of both rebuilds. Undeclared faults decided the verdicts: each run had several nodes that the hypervisor slowed for 3 to 15 s. That favors 10+2 on such machines, at a price. With links of 1.8 Gbit/s and two
+faults reserved, it fits 12,000 viewers only by giving some the lower rendition. Its lower load also relieved the viewers' machines, so 19 against 765 is not the layout's gain.
+
+### What the next run needs
+
+- About 60 viewer machines, so that each needs at most 850 Mbit/s. Every one that failed still received over 800.
+- The data path and the loader of the later commits. The spare's 503s were attributed to the loader and fixed there, which no run has confirmed.
+- The cause of the admission's 0.2 s. Cutting its messages by two thirds changed nothing here, so it waits and does not compute. Its two sequential syncs and the spacing of starts are the candidates.
