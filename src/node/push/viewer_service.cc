@@ -1,5 +1,7 @@
 #include "node/push/viewer_service.h"
 
+#include <algorithm>
+
 #include "protocol/viewer_config.h"
 
 namespace stripecast {
@@ -8,6 +10,8 @@ namespace {
 // The forecast takes about a microsecond for each viewer.
 constexpr Duration kMinExcessInterval = 300ms;
 constexpr Duration kExcessIntervalPerViewer = 500us;
+// Long enough for a status report to carry the cutoff to the group's owner.
+constexpr Duration kStallCutoffDuration = 2s;
 
 }  // namespace
 
@@ -46,8 +50,8 @@ proto::DeliveryStatus ViewerService::GetStatus() const {
   proto::DeliveryStatus status;
   statistics_.FillStatus(status);
   status.set_has_startup_backlog(load_monitor_.HasStartupBacklog() || HasShedViewer());
-  if (status.has_startup_backlog() && load_monitor_.lowest_cutoff() != kNoCutoff)
-    status.set_shed_admission_unix_us(load_monitor_.lowest_cutoff());
+  const AdmissionTime cutoff = std::min(load_monitor_.lowest_cutoff(), stall_cutoff_);
+  if (status.has_startup_backlog() && cutoff != kNoCutoff) status.set_shed_admission_unix_us(cutoff);
   status.set_excess_mbit(8e-6 * excess_bytes_per_second_);
   status.set_subscription_count(attached_subscriptions_.size());
   return status;
@@ -60,9 +64,27 @@ void ViewerService::HandleLoad(const proto::NodeLoad& load) {
   const TimePoint now = context_.node.runtime.loop.Now();
   context_.node.rpc_server.SetPayloadRate(
       upload_limiter_.UpdateLimit(context_.data_path.egress().reserved_byte_count(), now));
+  UpdateStallCutoff(now);
   if (now < excess_update_time_) return;
   excess_update_time_ = now + kMinExcessInterval + (kExcessIntervalPerViewer * std::ssize(subscriptions_));
   excess_bytes_per_second_ = ForecastExcessRate();
+}
+
+void ViewerService::UpdateStallCutoff(TimePoint now) {
+  if (now >= stall_cutoff_end_time_) stall_cutoff_ = kNoCutoff;
+  if (!load_monitor_.group_load().is_short_of_capacity) return;
+  std::vector<AdmissionTime> admission_times;
+  ptrdiff_t stalled_count = 0;
+  for (const auto& [id, subscription] : attached_subscriptions_) {
+    admission_times.push_back(subscription->ticket().admission_unix_us());
+    if (subscription->IsStalledSince(now)) ++stalled_count;
+  }
+  if (stalled_count == 0) return;
+  const auto first_excess = admission_times.end() - stalled_count;
+  std::ranges::nth_element(admission_times, first_excess);
+  if (*first_excess > stall_cutoff_) return;
+  stall_cutoff_ = *first_excess - 1;
+  stall_cutoff_end_time_ = now + kStallCutoffDuration;
 }
 
 double ViewerService::ForecastExcessRate() const {

@@ -35,6 +35,9 @@ class ViewerService final : private Subscription::Owner {
   }
   void OnEnded(Subscription& subscription) override;
   void HandleLoad(const proto::NodeLoad& load);
+  // The units of a stalled stream have no deadline, so LoadMonitor finds no cutoff for it. In a shortfall, as many of
+  // the latest admissions as there are stalled viewers are reported as shed too, so that the owner moves them.
+  void UpdateStallCutoff(TimePoint now);
   // See proto::DeliveryStatus::excess_mbit.
   [[nodiscard]] double ForecastExcessRate() const;
   // Returns whether a viewer that the group has shed is still stalled.
@@ -65,6 +68,8 @@ class ViewerService final : private Subscription::Owner {
   proto::NodeMessage view_message_;
   double excess_bytes_per_second_ = 0;
   TimePoint excess_update_time_;
+  AdmissionTime stall_cutoff_ = kNoCutoff;
+  TimePoint stall_cutoff_end_time_;
   bool is_probing_ = false;  // Applies to the current broadcast.
   std::optional<Task<>> broadcast_;
   prometheus::Gauge& subscription_count_;

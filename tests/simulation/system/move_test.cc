@@ -134,8 +134,11 @@ TEST_F(MoveTest, TheViewersThatAShortfallShedsMove) {
   world_.RunFor(10s);
   // The viewers need 3 Mbit/s of each node.
   for (SimulatedServer* node : cluster_.ListSlotHolders(origin_)) node->host().link_mbit = 2;
-  world_.RunFor(25s);
+  // The links' queues stall nearly all viewers before a node misses a deadline.
+  world_.RunFor(12s);
   EXPECT_GE(CountMovedPlayers(), 20);
+  ExpectProgress();
+  world_.RunFor(3s);
   ExpectProgress();
 }
 
