@@ -26,6 +26,18 @@ int64_t GetAdmissionCutoff(const GroupView& group) {
   return cutoff;
 }
 
+// Returns whether a drain waits for the streams of `replica`. A withdrawn partial replica never completes, so its
+// streams also keep its source from being erased.
+bool IsDrained(const StreamContext& context, const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  const auto is_draining = [&](const proto::ReplicaRecord& other) {
+    const GroupView* group = context.cluster.FindGroup(other.info().group());
+    return group != nullptr && group->config.is_draining();
+  };
+  if (!IsWithdrawn(replica)) return IsRetiring(replica) && is_draining(replica);
+  const proto::ReplicaRecord* source = FindReplica(title, ReplicaId{replica.write().feed().source_replica_id()});
+  return is_draining(replica) || (source != nullptr && IsRetiring(*source) && is_draining(*source));
+}
+
 }  // namespace
 
 Task<> StreamEvacuator::RunRounds() {
@@ -43,15 +55,16 @@ Task<> StreamEvacuator::RunRounds() {
 }
 
 std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const {
-  const GroupView& view = *context_.cluster.FindGroup(group_);
-  const int64_t cutoff = GetAdmissionCutoff(view);
-  if (cutoff == std::numeric_limits<int64_t>::max() && !view.config.is_draining()) return {};
+  const int64_t cutoff = GetAdmissionCutoff(*context_.cluster.FindGroup(group_));
+  const auto is_draining = [](const auto& entry) { return entry.second.config.is_draining(); };
+  if (cutoff == std::numeric_limits<int64_t>::max() && std::ranges::none_of(context_.cluster.GetGroups(), is_draining))
+    return {};
   std::map<ReplicaId, bool> movable_replicas;  // The value tells whether it is drained.
   for (const auto& [id, usage] : admission_.table().replicas()) {
     const proto::TitleRecord* title = context_.catalog.FindByReplica(id);
     const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
     if (replica == nullptr || retry_times_.contains(id)) continue;
-    const bool is_drained = view.config.is_draining() && replica->state() == proto::REPLICA_STATE_RETIRING;
+    const bool is_drained = IsDrained(context_, *title, *replica);
     if ((is_drained || cutoff != std::numeric_limits<int64_t>::max()) && HasDestination(*title, *replica))
       movable_replicas[id] = is_drained;
   }

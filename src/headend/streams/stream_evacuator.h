@@ -7,7 +7,7 @@ namespace stripecast {
 // Moves the streams that one owned group cannot or should not serve to the other replicas of their titles:
 //   - all of them while it has more faulty slots than parities;
 //   - those that its nodes shed in a shortfall;
-//   - during a drain, those whose replica has been copied.
+//   - during a drain, those whose replica has been copied, or is a withdrawn partial one that delays the drain.
 // A stream that finds no capacity stays. A group without a write quorum moves nothing; its viewers then renew their
 // tickets with their own positions. Not thread-safe.
 class StreamEvacuator {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/api/catalog_api.h"
 #include "headend/catalog/title_record.h"
 #include "node/membership/membership.h"
@@ -16,11 +18,11 @@ constexpr int kCrowdSize = 20;
 // A crowd for a film that only one of two groups has, a part of which plays from a partial copy in the other.
 class PartialCopyTest : public ContinuityFixture, public testing::WithParamInterface<uint64_t> {
  protected:
-  PartialCopyTest() : ContinuityFixture(MakeClusterPlan(), GetParam()) {}
+  explicit PartialCopyTest(uint32_t group_count = 2) : ContinuityFixture(MakeClusterPlan(group_count), GetParam()) {}
 
-  static ClusterPlan MakeClusterPlan() {
+  static ClusterPlan MakeClusterPlan(uint32_t group_count) {
     ClusterPlan plan = MakePlan(4, kLinkMbit);
-    plan.group_count = 2;
+    plan.group_count = group_count;
     plan.headend_count = 2;
     return plan;
   }
@@ -179,6 +181,56 @@ TEST_P(PartialCopyTest, APartialCopyIsNoDurableReplica) {
   // The target's nodes are healthy, although their reads of the source fail.
   for (SimulatedServer* node : cluster_.ListSlotHolders(1 - source_group_))
     EXPECT_EQ(node->FindMembership()->GetSuspectedSlots(), 0);
+}
+
+// A full disk has ended a partial copy, whose viewers keep reading through. A third group can take the title.
+class WithdrawnCopyTest : public PartialCopyTest {
+ protected:
+  explicit WithdrawnCopyTest(uint32_t group_count = 3) : PartialCopyTest(group_count) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(PartialCopyTest::SetUp());
+    target_group_ =
+        std::ranges::find_if(players_, [this](const Player& player) { return player.group != source_group_; })->group;
+    cluster_.ListSlotHolders(target_group_).front()->host().file_system.SetCapacity(0);
+    ASSERT_TRUE(world_.RunUntil([this] { return std::ranges::any_of(ReadRecord().replicas(), IsWithdrawn); }, 30s));
+    // At one position, the crowd would exceed the start rate of any one group.
+    for (Player& player : players_) player.viewer->Seek(world_.random().DrawDuration(0s, kFilmDuration / 2));
+  }
+
+  void ExpectDrainToEndWithoutStall(GroupIndex group) {
+    ASSERT_TRUE(world_.Await([&](auto done) { CatalogApi(*operator_client_).SetGroupDraining(group, true, done); }));
+    const auto is_in_use = [group](const proto::ReplicaRecord& replica) {
+      return replica.info().group() == group && IsPlayable(replica);
+    };
+    for (int step = 0; step < 60 && std::ranges::any_of(ReadRecord().replicas(), is_in_use); ++step) world_.RunFor(10s);
+    EXPECT_TRUE(std::ranges::none_of(ReadRecord().replicas(), is_in_use));
+    for (Player& player : players_) player.events.played_count = 0;
+    world_.RunFor(10s);
+    ExpectContinuity(4);
+  }
+
+  GroupIndex target_group_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WithdrawnCopyTest, testing::Values(1));
+
+TEST_P(WithdrawnCopyTest, ADrainOfItsGroupMovesItsViewers) { ExpectDrainToEndWithoutStall(target_group_); }
+
+TEST_P(WithdrawnCopyTest, ADrainOfItsSourceMovesItsViewers) { ExpectDrainToEndWithoutStall(source_group_); }
+
+class TwoGroupWithdrawnCopyTest : public WithdrawnCopyTest {
+ protected:
+  TwoGroupWithdrawnCopyTest() : WithdrawnCopyTest(/*group_count=*/2) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoGroupWithdrawnCopyTest, testing::Values(1));
+
+// A known issue: a stream does not move between two replicas of one group.
+TEST_P(TwoGroupWithdrawnCopyTest, ExpectedFailureADrainOfItsSourceIntoItsGroupEnds) {
+  cluster_.ListSlotHolders(target_group_)
+      .front()
+      ->host()
+      .file_system.SetCapacity(SimulatedFileSystem::kDefaultCapacity);
+  EXPECT_NONFATAL_FAILURE(ExpectDrainToEndWithoutStall(source_group_), "is_in_use");
 }
 
 }  // namespace
