@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <future>
+
 #include "base/checksum.h"
 #include "gateway/routes.h"
 #include "gateway/status_reporter.h"
@@ -60,8 +62,21 @@ class GatewayImpl : public Gateway {
     if (!server) return ForwardError(server);
     AddMetricsRoute(**server, runtime);
     AddHealthRoute(**server, runtime, [] { return true; });
-    servers_.push_back(std::move(*server));
+    metrics_server_ = std::move(*server);
     return {};
+  }
+
+  bool DrainResponses(Duration timeout) override {
+    std::vector<std::future<void>> completions;
+    for (auto server = servers_.begin(); const Shard& shard : pool_.shards()) {
+      const auto drained = std::make_shared<std::promise<void>>();
+      completions.push_back(drained->get_future());
+      shard.runtime.loop.Post([server = server++, drained] { (*server)->Drain([drained] { drained->set_value(); }); });
+    }
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    return std::ranges::all_of(completions, [deadline](const std::future<void>& completion) {
+      return completion.wait_until(deadline) == std::future_status::ready;
+    });
   }
 
  private:
@@ -69,7 +84,8 @@ class GatewayImpl : public Gateway {
   ShardPool pool_;
   ResponseBudget response_budget_;
   StatusReporter status_reporter_;
-  std::vector<std::unique_ptr<HttpServer>> servers_;
+  std::vector<std::unique_ptr<HttpServer>> servers_;  // One for each shard.
+  std::unique_ptr<HttpServer> metrics_server_;
 };
 
 // The workers share their port, and would also share it with another gateway. `transport` binds it exclusively.

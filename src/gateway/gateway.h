@@ -20,6 +20,10 @@ class Gateway {
   static Result<std::unique_ptr<Gateway>> Start(Runtime runtime, const GatewayHost& host, const KeyRing& keys,
                                                 const GatewayOptions& options, std::span<const Runtime> workers = {});
   virtual ~Gateway() = default;
+
+  // Stops serving, and blocks until the responses that have begun are written. Returns false if `timeout` ends first.
+  // The loops of `workers` must be running on other threads.
+  virtual bool DrainResponses(Duration timeout) = 0;
 };
 
 }  // namespace stripecast

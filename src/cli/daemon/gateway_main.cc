@@ -1,3 +1,4 @@
+#include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kDefaultCacheDuration = 4s;
 constexpr double kMaxDefaultCacheShare = 0.25;
 constexpr uint32_t kMinDefaultCacheMib = 64;
+// A paused player never reads the rest of its response. `stripecast cluster down` sends SIGKILL after 10 s.
+constexpr Duration kDrainTimeout = 8s;
 
 void CompleteGatewayOptions(GatewayOptions& options) {
   CheckRequiredKey("headends", options.headends.empty());
@@ -56,6 +59,8 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
   }
   WarnUnlessBbrIsAvailable();
   daemon.RunUntilStopped();
+  if (!gateway->DrainResponses(kDrainTimeout))
+    spdlog::warn("truncating the responses that players have not read within {} s", ToSeconds(kDrainTimeout));
 }
 
 }  // namespace

@@ -72,6 +72,9 @@ class HttpServer {
   // While the server has more than `get_limit()` connections, each newly authenticated one closes some that have been
   // idle for a few seconds, instead of kHttpIdleTimeout.
   virtual void SetSoftConnectionLimit(std::function<size_t()> get_limit) = 0;
+  // Stops listening, and closes each connection as soon as it has no partly written response. Calls `on_drained` when
+  // none is left. GetAddress is invalid afterwards.
+  virtual void Drain(Callback<> on_drained) = 0;
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 

@@ -48,6 +48,11 @@ class HttpServerImpl final : public HttpServer {
     sessions_.SetSoftLimit(std::move(get_limit));
   }
 
+  void Drain(Callback<> on_drained) override {
+    listener_.reset();
+    sessions_.Drain(std::move(on_drained));
+  }
+
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
  private:

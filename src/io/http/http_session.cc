@@ -174,6 +174,13 @@ void HttpSession::CloseIfIdle(Duration min_duration) {
   if (idle_start_time_ <= loop_.Now() - min_duration) SetTimeout({});
 }
 
+void HttpSession::CloseAfterResponse() {
+  close_delay_ = Duration::zero();
+  if (http_.GetOutputLength() > 0 || missing_body_length_ > 0) return;
+  SetTimeout({});
+  is_closed_ = true;
+}
+
 SendStatistics HttpSession::GetSendStatistics() const {
   SendStatistics statistics = http_.connection().GetSendStatistics();
   statistics.unsent_bytes += http_.GetOutputLength();

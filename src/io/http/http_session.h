@@ -42,6 +42,9 @@ class HttpSession {
   // Closes the connection after the current callback, if no byte of a request has followed the last response for
   // `min_duration`.
   void CloseIfIdle(Duration min_duration);
+  // Closes the connection after the current callback, or after the rest of a partly written response. A request whose
+  // response has not begun gets none, so that a proxy can repeat it.
+  void CloseAfterResponse();
 
   // These three describe the body parts, as those of Channel describe its frames.
   [[nodiscard]] bool IsBlocked() const { return is_blocked_ || is_closed_; }

@@ -21,6 +21,12 @@ void HttpSessionTable::AddConnection(std::unique_ptr<Connection> connection) {
                         std::bind_front(&HttpSessionTable::AssignClient, this, id), [this, id] { RemoveSession(id); });
 }
 
+void HttpSessionTable::Drain(Callback<> on_drained) {
+  if (sessions_.empty()) return on_drained();
+  on_drained_ = std::move(on_drained);
+  for (auto& [id, session] : sessions_) session.CloseAfterResponse();
+}
+
 void HttpSessionTable::AssignClient(uint64_t id, ClientKey client) {
   if (sessions_.size() > get_soft_limit_()) CloseIdleSessions();
   clients_.AddConnection(id, client);
@@ -42,6 +48,7 @@ void HttpSessionTable::CloseIdleSessions() {
 void HttpSessionTable::RemoveSession(uint64_t id) {
   clients_.RemoveConnection(id);
   sessions_.erase(id);
+  if (sessions_.empty() && on_drained_) std::exchange(on_drained_, nullptr)();
 }
 
 }  // namespace stripecast

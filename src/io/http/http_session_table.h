@@ -19,6 +19,8 @@ class HttpSessionTable {
   void AddConnection(std::unique_ptr<Connection> connection);
   // See HttpServer::SetSoftConnectionLimit.
   void SetSoftLimit(std::function<size_t()> get_limit) { get_soft_limit_ = std::move(get_limit); }
+  // See HttpServer::Drain.
+  void Drain(Callback<> on_drained);
 
  private:
   void CloseIdleSessions();
@@ -33,6 +35,7 @@ class HttpSessionTable {
   uint64_t last_session_id_ = 0;
   std::function<size_t()> get_soft_limit_ = [] { return SIZE_MAX; };
   uint64_t last_examined_id_ = 0;  // By CloseIdleSessions.
+  Callback<> on_drained_;
 };
 
 }  // namespace stripecast
