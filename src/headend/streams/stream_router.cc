@@ -26,7 +26,18 @@ constexpr size_t kPreferredGroupCount = 3;
 constexpr Duration kMinOutageDuration = 3s;
 // After a loss of etcd, each group that is up has registered again by then.
 constexpr Duration kMaxRestoreDuration = 10s;
-constexpr Duration kOutageSampleInterval = 500ms;
+constexpr Duration kSampleInterval = 500ms;
+// The streams that a group sheds move away. Its utilization is then low, and its nodes have too little work to measure
+// whether the shortfall has ended, so it is tried after the other groups for this long.
+constexpr Duration kShortfallPenaltyDuration = 60s;
+
+bool IsShedding(const GroupView& group) {
+  for (SlotIndex slot = 0; slot < group.slots.size(); ++slot) {
+    if (group.slots[slot].status.delivery().has_shed_admission_unix_us() && !HasSlot(group.GetFaultySlots(), slot))
+      return true;
+  }
+  return false;
+}
 
 // `title` must have a current version.
 bool LacksRendition(const proto::TitleRecord& title) {
@@ -88,16 +99,19 @@ StreamRouter::StreamRouter(StreamContext context, const PeerMonitor& peers, cons
       claims_(claims),
       topology_(topology),
       execute_locally_(std::move(execute_locally)),
-      outage_timer_(context.loop.CreateTimer([this] { CountOutageDurations(); })) {
-  outage_timer_->StartAfter(kOutageSampleInterval);
+      sample_timer_(context.loop.CreateTimer([this] { SampleGroupHealth(); })) {
+  sample_timer_->StartAfter(kSampleInterval);
 }
 
-void StreamRouter::CountOutageDurations() {
-  outage_timer_->StartAfter(kOutageSampleInterval);
-  incomplete_duration_ = context_.catalog.CheckComplete() ? Duration() : incomplete_duration_ + kOutageSampleInterval;
+void StreamRouter::SampleGroupHealth() {
+  sample_timer_->StartAfter(kSampleInterval);
+  incomplete_duration_ = context_.catalog.CheckComplete() ? Duration() : incomplete_duration_ + kSampleInterval;
   auto previous_durations = std::exchange(outage_durations_, {});
+  const TimePoint now = context_.loop.Now();
+  std::erase_if(penalty_end_times_, [now](const auto& entry) { return entry.second <= now; });
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    if (!group.IsReadable()) outage_durations_[index] = previous_durations[index] + kOutageSampleInterval;
+    if (IsShedding(group)) penalty_end_times_[index] = now + kShortfallPenaltyDuration;
+    if (!group.IsReadable()) outage_durations_[index] = previous_durations[index] + kSampleInterval;
   }
 }
 
@@ -161,8 +175,9 @@ Task<proto::StreamRecord> StreamRouter::SendOperation(GroupIndex group, Operatio
 
 double StreamRouter::GetLoadScore(GroupIndex group) const {
   const GroupView* view = context_.cluster.FindGroup(group);
-  if (view == nullptr || !view->admission.is_admitting() || !view->IsReadable()) return 2;
-  return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
+  if (view == nullptr || !view->admission.is_admitting() || !view->IsReadable()) return 3;
+  const double jitter = kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64;
+  return view->admission.utilization() + jitter + (penalty_end_times_.contains(group) ? 1 : 0);
 }
 
 Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord record, bool may_downgrade,

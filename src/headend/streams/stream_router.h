@@ -55,7 +55,7 @@ class StreamRouter {
   // A ticket for each group and rendition of a widely copied title takes milliseconds, which `may_be_partial` avoids.
   Task<Candidates> ListCandidates(proto::StreamRecord record, bool may_downgrade, bool may_be_partial);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
-  void CountOutageDurations();
+  void SampleGroupHealth();
   // Returns true if `error` of `group` will probably last, so that a viewer is better off without its renditions.
   [[nodiscard]] bool IsLastingError(GroupIndex group, const Error& error) const;
   // Returns true if the catalog may lack replicas that it will soon have again, as after a loss of etcd.
@@ -67,9 +67,10 @@ class StreamRouter {
   proto::Topology topology_;
   Executor execute_locally_;
   CopyRequester copy_requester_{context_};
-  std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
-  Duration incomplete_duration_{};                   // Of the catalog.
-  std::unique_ptr<Timer> outage_timer_;
+  std::map<GroupIndex, Duration> outage_durations_;    // Of the groups with several faulty slots.
+  Duration incomplete_duration_{};                     // Of the catalog.
+  std::map<GroupIndex, TimePoint> penalty_end_times_;  // Of the groups that have recently shed streams.
+  std::unique_ptr<Timer> sample_timer_;
 };
 
 // Returns whether every replica that `ticket` names takes new streams.
