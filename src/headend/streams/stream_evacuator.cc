@@ -45,6 +45,7 @@ Task<> StreamEvacuator::RunRounds() {
     co_await SleepFor(context_.loop, kRoundInterval);
     std::erase_if(retry_times_, [this](const auto& entry) { return entry.second <= context_.loop.Now(); });
     if (!admission_.IsRecovered() || !IsGroupWritable(context_.cluster, group_)) continue;
+    UpdateCutoff();
     for (const Candidate& candidate : ListCandidates()) {
       if (moving_ids_.size() < (candidate.is_urgent ? kMaxUrgentMoveCount : kMaxDrainMoveCount) &&
           moving_ids_.insert(candidate.id).second) {
@@ -54,10 +55,28 @@ Task<> StreamEvacuator::RunRounds() {
   }
 }
 
-std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const {
+void StreamEvacuator::UpdateCutoff() {
   const int64_t cutoff = GetAdmissionCutoff(*context_.cluster.FindGroup(group_));
+  const int64_t previous_cutoff = std::exchange(reported_cutoff_, cutoff);
+  if (cutoff > previous_cutoff) move_cutoff_ = cutoff;
+  if (cutoff >= previous_cutoff) return;
+  move_cutoff_ = std::min(move_cutoff_, cutoff);
+  std::vector<int64_t> retained_times;
+  admission_.table().VisitReservations([&](StreamId /*id*/, const Reservation& reservation) {
+    if (reservation.admission_unix_us <= cutoff) retained_times.push_back(reservation.admission_unix_us);
+  });
+  const auto shed_count = static_cast<ptrdiff_t>(admission_.table().size() - retained_times.size());
+  const ptrdiff_t margin_count = std::min(shed_count, std::ssize(retained_times) / 2);
+  if (margin_count == 0) return;
+  const auto first_moved = retained_times.end() - margin_count;
+  std::ranges::nth_element(retained_times, first_moved);
+  move_cutoff_ = std::min(move_cutoff_, *first_moved - 1);
+}
+
+std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const {
   const auto is_draining = [](const auto& entry) { return entry.second.config.is_draining(); };
-  if (cutoff == std::numeric_limits<int64_t>::max() && std::ranges::none_of(context_.cluster.GetGroups(), is_draining))
+  if (move_cutoff_ == std::numeric_limits<int64_t>::max() &&
+      std::ranges::none_of(context_.cluster.GetGroups(), is_draining))
     return {};
   std::map<ReplicaId, bool> movable_replicas;  // The value tells whether it is drained.
   for (const auto& [id, usage] : admission_.table().replicas()) {
@@ -65,14 +84,14 @@ std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const 
     const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
     if (replica == nullptr || retry_times_.contains(id)) continue;
     const bool is_drained = IsDrained(context_, *title, *replica);
-    if ((is_drained || cutoff != std::numeric_limits<int64_t>::max()) && HasDestination(*title, *replica))
+    if ((is_drained || move_cutoff_ != std::numeric_limits<int64_t>::max()) && HasDestination(*title, *replica))
       movable_replicas[id] = is_drained;
   }
   std::vector<Candidate> candidates;
   if (movable_replicas.empty()) return candidates;
   admission_.table().VisitReservations([&](StreamId id, const Reservation& reservation) {
     const auto replica = movable_replicas.find(reservation.replica.id);
-    const bool is_urgent = reservation.admission_unix_us > cutoff;
+    const bool is_urgent = reservation.admission_unix_us > move_cutoff_;
     if (replica != movable_replicas.end() && (is_urgent || replica->second))
       candidates.push_back({id, replica->first, reservation.admission_unix_us, is_urgent});
   });

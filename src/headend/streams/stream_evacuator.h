@@ -1,12 +1,14 @@
 #pragma once
 
+#include <limits>
+
 #include "headend/admission/group_admission.h"
 
 namespace stripecast {
 
 // Moves the streams that one owned group cannot or should not serve to the other replicas of their titles:
 //   - all of them while it has more faulty slots than parities;
-//   - those that its nodes shed in a shortfall;
+//   - those that its nodes shed in a shortfall, and a margin;
 //   - during a drain, those whose replica has been copied, or is a withdrawn partial one that delays the drain.
 // A stream that finds no capacity stays. A group without a write quorum moves nothing; its viewers then renew their
 // tickets with their own positions. Not thread-safe.
@@ -33,6 +35,9 @@ class StreamEvacuator {
   };
 
   Task<> RunRounds();
+  // The streams that the nodes retain nearly saturate them, and stall at the next peak of their bitrates. Whenever the
+  // nodes' cutoff falls, move_cutoff_ therefore excludes as many streams again, but at most half of the retained ones.
+  void UpdateCutoff();
   // Returns the streams to move. Nodes shed the latest admission first, so the list begins with that.
   [[nodiscard]] std::vector<Candidate> ListCandidates() const;
   [[nodiscard]] bool HasDestination(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const;
@@ -43,6 +48,8 @@ class StreamEvacuator {
   const GroupAdmission& admission_;
   Executor execute_;
   Callback<StreamId> on_moved_;
+  int64_t reported_cutoff_ = std::numeric_limits<int64_t>::max();
+  int64_t move_cutoff_ = std::numeric_limits<int64_t>::max();  // Streams with a later admission time move.
   std::set<StreamId> moving_ids_;
   std::map<ReplicaId, TimePoint> retry_times_;  // Of the replicas of which a stream has just failed to move.
   TaskGroup moves_;
