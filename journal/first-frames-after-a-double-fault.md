@@ -75,3 +75,29 @@ One of eight seeds of `group_wide_throttle.json` stalled one viewer, within its 
 A start that needs the slow node during a longer double fault still waits until that fault ends.
 
 **Tests.** `test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it`, and a unit test each for the first two rules and the order of reads.
+
+## The test's margin
+
+Seed 9029 of that test later failed once, with a 99th percentile of 9.2 s against 9 s. Unrelated changes of messages then moved it to 7.3 s. Over seeds 9028 to 9051
+the figure is 5.9 to 9.3 s, and only seed 9038 exceeds the bound. **This remains open.**
+
+In traces of seeds 9030, 9034 and 9038, the resumes wait in the slow node's queue of starts; they had their tickets 0.5 s after the request in seed 9038.
+The link's estimate reaches the full rate only 2 s after the throttle. The node then owes 0.7 to 1.3 s to starts, which takes 3 to 4 s beside the playing streams.
+
+| Change, none of them kept | Seeds | 99th percentile: median and worst, s | Latest start of a stall (bound: 36 s) |
+|---|---|---|---|
+| None | 9028-9039 | 7.2, 9.3 | 34.1 |
+| A start is overdue after 4 s, and needs a third of the guard | 9028-9039 | 7.1, 9.1 | 34.1 |
+| The same with a sixth of the guard | 9028-9039 | 6.8, 8.9 | 34.1 |
+| A recovered link's estimate triples at each step | 9028-9039 | 7.2, 8.5 | 36.8, which fails |
+| It quadruples | 9028-9039 | 7.1, 7.5 | 35.4 |
+| It quadruples, with the second row's guard | 9028-9039 | 6.8, 7.4 | 35.4 |
+| An estimate below a tenth of the link first grows by 4% instead of 1% | 9028-9039 | 6.8, 8.4 | 34.6 |
+| None | 9040-9051 | 7.1, 8.7 | 34.1 |
+| The growth of 4% | 9040-9051 | 7.7, 8.7 | 33.8 |
+
+The growth of 4% looked like a gain on the seeds that selected it, and was none on the next twelve: the mean of all 24 is 7.3 s with and without it.
+With it, `congested_viewers.json` also had a least slack of 0.58 s against 0.6 s. A change of the estimator alters the whole throttled period, so compare it on many seeds.
+
+A smaller guard gains about 0.5 s on most seeds, but leaves playing streams 0.25 s of slack. Quadrupling gave the best worst case, and later stalls: with tripling, four reconstructed units
+were late until 37.3 s. The untested explanation is that an overshoot during the throttle leaves a connection between nodes in a retransmission backoff. Remove those stalls before using it.
