@@ -15,6 +15,8 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
                            const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel, SessionBudget& budget)
     : loop_(context.node.runtime.loop),
       budget_(budget),
+      replica_(replica),
+      audio_(audio),
       schedule_(ticket, *replica, own_slot, audio.get()),
       crowd_member_(context.start_pacer, ticket, *replica, own_slot, std::bind_front(&StreamPusher::SendMessage, this)),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),

@@ -36,6 +36,9 @@ class StreamPusher {
   SessionBudget& budget_;
   TimePoint demotion_end_time_;  // Until then, the units of the current seek get only spare capacity.
   TimePoint stall_time_ = TimePoint::max();
+  // The members below refer to these layouts, and a replica that the node has replaced may have no other owner.
+  ReplicaHandle replica_;
+  ReplicaHandle audio_;
   PushSchedule schedule_;
   std::list<ReconstructionCache::Reader> cache_readers_;  // One for each track.
   StartPacer::Member crowd_member_;
