@@ -97,7 +97,7 @@ The link's estimate reaches the full rate only 2 s after the throttle. The node 
 | The growth of 4% | 9040-9051 | 7.7, 8.7 | 33.8 |
 
 The growth of 4% looked like a gain on the seeds that selected it, and was none on the next twelve: the mean of all 24 is 7.3 s with and without it.
-With it, `congested_viewers.json` also had a least slack of 0.58 s against 0.6 s. A change of the estimator alters the whole throttled period, so compare it on many seeds.
+A change of the estimator alters the whole throttled period, so compare it on many seeds.
 
 A smaller guard gains about 0.5 s on most seeds, but leaves playing streams 0.25 s of slack. Quadrupling gave the best worst case, and later stalls: with tripling, four reconstructed units
 were late until 37.3 s. The untested explanation is that an overshoot during the throttle leaves a connection between nodes in a retransmission backoff. Remove those stalls before using it.
