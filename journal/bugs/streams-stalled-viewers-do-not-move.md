@@ -17,3 +17,9 @@ the cutoff, because one viewer with a slow downlink would then empty the group. 
 **Cost.** If nearly all viewers stall, nearly all move: 57 to 60, where 29 to 46 did. The other group admits them only within its capacity.
 
 **Left.** Only the stalls of the viewer library count. The streams of gateways and loaders move with them, or after a cutoff from deadlines.
+
+## Viewers' own congestion counted as a shortfall
+
+With that fix, `faults/congested_viewers.json` missed its least slack in the simulator, with 0.577 s against 0.6. Congested paths lower the links' estimates for a moment, and their own stalls then gave a cutoff, which would have moved
+healthy streams. Stalls now count only after 2 s of shortfall, and the file passes again. With one group, though, the cutoff changed only the simulator's random sequence. The margin is as thin as before: ten seeds gave 0.58 to 1.2 s,
+and [the cause](../congested-viewers.md#left) remains.

@@ -12,6 +12,8 @@ constexpr Duration kMinExcessInterval = 300ms;
 constexpr Duration kExcessIntervalPerViewer = 500us;
 // Long enough for a status report to carry the cutoff to the group's owner.
 constexpr Duration kStallCutoffDuration = 2s;
+// A shorter shortfall empties no buffer. Viewers' congested paths lower the links' estimates briefly, and stall them.
+constexpr Duration kMinStallingShortfall = 2s;
 
 }  // namespace
 
@@ -72,7 +74,8 @@ void ViewerService::HandleLoad(const proto::NodeLoad& load) {
 
 void ViewerService::UpdateStallCutoff(TimePoint now) {
   if (now >= stall_cutoff_end_time_) stall_cutoff_ = kNoCutoff;
-  if (!load_monitor_.group_load().is_short_of_capacity) return;
+  if (!load_monitor_.group_load().is_short_of_capacity) full_capacity_time_ = now;
+  if (now < full_capacity_time_ + kMinStallingShortfall) return;
   std::vector<AdmissionTime> admission_times;
   ptrdiff_t stalled_count = 0;
   for (const auto& [id, subscription] : attached_subscriptions_) {

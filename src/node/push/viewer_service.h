@@ -70,7 +70,8 @@ class ViewerService final : private Subscription::Owner {
   TimePoint excess_update_time_;
   AdmissionTime stall_cutoff_ = kNoCutoff;
   TimePoint stall_cutoff_end_time_;
-  bool is_probing_ = false;  // Applies to the current broadcast.
+  TimePoint full_capacity_time_;  // Of the last load without a shortfall.
+  bool is_probing_ = false;       // Applies to the current broadcast.
   std::optional<Task<>> broadcast_;
   prometheus::Gauge& subscription_count_;
   Lifetime lifetime_;
