@@ -74,3 +74,7 @@ The lower renditions have fewer layers, so the group trades 5% of its bits for 1
 | No copies | 1.125 | They balance the groups |
 | Price streams that follow another within several seconds at 1 | not computed | The survivors carried only 94% of their budget, partly because nodes keep reconstructions for 30 s. But that helps only titles as short as the scenario's |
 | Prefix XOR in the loader | 1.073, or 0.70 | The next step. A node could no longer verify such a unit, so the loader would need CRC-64, and a change of rendition loses the prefix |
+
+## On an idle host
+
+Three runs of `9d261ccb` passed, with 0.684, 0.672 and 0.679, no stall, and a least slack of 0.75, 2.21 and 1.34 s. Nearly all refusals were for links. The file has left `scenarios/open`.

@@ -92,7 +92,15 @@ size, with 24 of 32 cores busy. That points to shared caches, memory or sibling 
 
 In the run that stalled, the virtual cores waited 18 s for the host, against 1 to 5 s in the others, and no logs were kept. Reading the code found a defect that fits: each queued read had its own task, and a
 saturated loop runs only one generation of tasks in an iteration, so it started one read in each. A busy loop now submits all of them at once. The threads also have their former parallelism again.
-**That build has not run at full size,** so the cause is not confirmed.
+The final build then ran alternately with the one before all of these changes, on another idle machine:
+
+| Build; seeds 101, 102, 103 | Gbit for each server CPU-second | `link_efficiency` | Start, p99 (s) | Stalled viewers | The virtual cores waited (s) |
+|---|---|---|---|---|---|
+| Before (`10057268`) | 3.53, 3.43, 3.54 | 0.586, 0.571, 0.478 | 1.07, 1.02, 1.70 | 0 | 13, 6, 422 |
+| After (`9d261ccb`) | 3.49, 3.48, 3.49 | 0.603, 0.602, 0.548 | 0.82, 0.69, 1.16 | 0 | 10, 59, 154, over two scenarios |
+
+The stall did not return, which does not prove its cause. The changes gain nothing for each CPU-second at this size, and admit 3 to 6% more viewers in the two undisturbed pairs. Both builds are below the 0.63 that 0.3.0 reached on the earlier machine;
+0.3.0 did not run on this one, so a regression is not excluded.
 
 ## What stands in the way
 
