@@ -123,9 +123,9 @@ of 10 Mbit/s, and simultaneous `HEAD` requests on new connections:
 So the leases add no stall. The last flood needs every link for several seconds, and replies without media are charged to a node's schedule, but not queued in it. At 1 Gbit/s it would be a million connections
 to each node, and a node accepts 200,000. The simulator has no TLS handshakes, so this says nothing about their CPU time.
 
-## Without a second reader
+## After streams began to move, and changes of tracks to wait for every copy
 
 | Test | Change | Reason |
 |---|---|---|
-| `test_double_failures_are_repaired_from_another_replica` | The second copy comes from `titles prepare --replicas 2` | A playing stream used to keep a drained replica, and now moves. The source is no longer a retiring replica |
-| `lose_added_rendition` | One node of the other group is down during `tracks add`, instead of three | A change of tracks now needs a marker quorum in every group with a copy |
+| `test_double_failures_are_repaired_from_another_replica` | The second copy comes from `titles prepare --replicas 2` | A playing stream used to keep a drained replica, and now moves. A second reader found it as strict, except that the source is no longer a retiring replica |
+| `lose_added_rendition` | It waits until the addition is listed, not acknowledged, and asserts the damage | The other copy's group is down. My first version stopped only one of its nodes, and the second reader showed that it could then fetch the track |

@@ -32,3 +32,6 @@ Dropping such a track during the restore would also hide an acknowledged track t
 
 Rollback seeds 67, 169 and 240, of which CI runs only the first: a change was acknowledged while the group of another copy was unreachable. After a loss of etcd, that group was restored first, and lookups gave its
 earlier revision until the other was. Replacements already waited for every group with the title; now changes of tracks do too (`IsTrackChangePending`).
+
+**Open, found by reading.** `SendTitleMarkers` makes two passes, and checks that predicate only after a failure. With three copies that each lack different tracks, one is skipped twice and the change is
+acknowledged without it. It should answer `unavailable` whenever the predicate holds.

@@ -57,12 +57,17 @@ def lose_added_rendition(cluster):
     cluster.run("titles", "prepare", "film", "--replicas", 2)
     wait_until(lambda: set(list_replica_groups(cluster, "film")) == {0, 1}, "both groups have the title")
     surviving_nodes, lost_nodes = list_group_nodes(cluster, 0), list_group_nodes(cluster, 1)
-    fail_nodes(cluster, surviving_nodes[1])  # A degraded group stores markers, but takes no track.
-    cluster.run("tracks", "add", "film", generate_film(cluster, "high.mp4", 20, 2))
+    fail_nodes(cluster, *surviving_nodes[1:])
+    earlier_tracks = cluster.run("tracks", "list", "film").stdout
+    # The addition enters the catalog, but is not acknowledged while the other copy's group is down.
+    addition = cluster.spawn_cli("tracks", "add", "film", generate_film(cluster, "high.mp4", 20, 2))
+    wait_until(lambda: cluster.run("tracks", "list", "film").stdout != earlier_tracks, "the track is listed", 60)
+    addition.kill()
     cluster.kill_processes(*lost_nodes)
-    cluster.start_processes(surviving_nodes[1])
+    cluster.start_processes(*surviving_nodes[1:])
     abandonment = ("groups", "abandon", 1, "--accept-data-loss")
     wait_until(lambda: cluster.attempt(*abandonment).returncode == 0, "group 1 is abandoned", 40, 1)
     wait_for_redundancy(cluster, 1)
     wait_for_catalog(cluster)
     wait_until(lambda: 1 not in (list_replica_groups(cluster, "film") or []), "the group's replicas are removed", 20)
+    assert "film" in cluster.run("titles", "--damaged").stdout
