@@ -13,7 +13,8 @@
 namespace stripecast {
 namespace {
 
-constexpr rlimit kCpuSecondsLimit{120, 130};
+// It only ends a seed that loops. Under ThreadSanitizer, a correct one can take over 120 s.
+constexpr rlimit kCpuSecondsLimit{600, 610};
 constexpr int kViolationExitCode = 3;
 // Seeds that are multiples of this run twice.
 constexpr uint64_t kDeterminismCheckInterval = 16;
