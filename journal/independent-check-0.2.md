@@ -21,7 +21,7 @@ all 20 paused players could unpause on a full group. So could the 20 of the othe
    | 60%, feature films | 48% | 60% | 9.0 s | 0 |
 
 2. **Viewers that seek in a loop can cause the refusal of new viewers (finding e).** That follows the documented
-   [admission rule](../docs/admission.md) on seeks that are queued for 2 s, but contradicts the promise that a misbehaving viewer harms only
+   [admission rule](../docs/design/admission.md) on seeks that are queued for 2 s, but contradicts the promise that a misbehaving viewer harms only
    itself. Eight nodes had links of 30 Mbit/s, and a new stream was requested about once a second. No admitted viewer stalled. Each row is one run.
 
    | Viewers | Seeks a minute, each | Refused of 40 | Note |

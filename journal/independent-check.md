@@ -202,7 +202,7 @@ It reused the earlier checks' scenarios, real clients and history script, and ad
 - **29 admission scenarios,** mostly with sessions of 25 s, so that a leaked reservation shows quickly. Viewers close or crash during
   outages of head-ends, nodes and etcd; spares are used or lost; one hot title has idle groups beside it.
 - **A verdict on each refusal,** from the histories alone. A group's *load* is the cost of the streams that clients hold, over its
-  [documented capacity](../docs/admission.md#capacity) without mirrors. A refusal counts as *unexplained* if some group is below 0.8 and
+  [documented capacity](../docs/design/admission.md#capacity) without mirrors. A refusal counts as *unexplained* if some group is below 0.8 and
   no crowd at that playhead accounts for it. The margin is for the variance and busiest-link limits, so this misses small leaks.
 - **Exact counts,** for those leaks. A client fills a group through the HTTP API after each kind of release.
 - **A real pause of 29.5 minutes,** by four players in a full group, while every node restarted and one was then killed.
@@ -383,7 +383,7 @@ on peers ignoring a lagging node's backlog.
   in some runs; [last-resort.md](last-resort.md) has the cause and the attempts. Refusing new viewers during the recovery was not tried.
 - **Bursts of all viewers have the least margin.** With 14 resumes of a premiere, the least slack was 0.72 s on `e02428a` and 0.33 s on
   `33d2827`, one run each. The later commit lets waiting starts compete with playing streams, which may be the cause.
-- Look-ahead can stall a viewer in a burst during a fault, as [documented](../docs/admission.md). It is off by default.
+- Look-ahead can stall a viewer in a burst during a fault, as [documented](../docs/design/admission.md). It is off by default.
 - The last three items of the second check's [list](#left-open) remain. Its first two did not recur: random scenarios 11 and 20 passed
   on all three commits, and no stall began later than 3 s after an overload of every node.
 
@@ -512,7 +512,7 @@ No scenario that existed before has changed, and `tools/checker` has changed onl
 | `tools/benchmark` runs three seeds at every count; the admission benchmark offers 10,200 a second | As strict or stricter. Its stand-in nodes are cheaper, and report the same streams |
 | `measure-ingest` reads its source from `/dev/shm` | Easier, for the roofline too: its figures include no source disk |
 | `every_node_rebuilt.json` lowered `viewers_mean` from 400 to 320 | Less strict; restored. Runs without a stall gave 390, 407 and 408, so 400 is within the variation of admission |
-| `GroupOfThreeTest` no longer resumes an idle stream after a power loss with a dead node | Less strict on availability, stricter on positions: that case cannot be told from a stale disk. Accepted; [documented](../docs/positions.md) |
+| `GroupOfThreeTest` no longer resumes an idle stream after a power loss with a dead node | Less strict on availability, stricter on positions: that case cannot be told from a stale disk. Accepted; [documented](../docs/design/positions.md) |
 | `ArrivalMonitorTest`: a slow viewer waits over 4 s, not over 12 s | Less strict when made. A later case requires no exclusion at all below the bitrate |
 | `SpareTest` keeps the node lagging | As strict; a new case covers the changed behavior after a recovery |
 | `2eeb951`: the stale HTTP connection | Stricter: a POST in flight still fails, and one after an idle close must succeed |

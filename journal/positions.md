@@ -84,7 +84,7 @@ none was built:
 - A standby sends the nodes a configuration with the next term, which is adopted when etcd returns. It cannot tell an outage
   from its own partition. The real owner may meanwhile commit a spare under the same version, which the adoption would undo.
 
-The error is `unavailable`, which clients retry, and the reservation's clock stops. docs/positions.md states the limit, and
+The error is `unavailable`, which clients retry, and the reservation's clock stops. docs/design/positions.md states the limit, and
 `test_reservation_outlasts_an_outage_of_the_owner_and_etcd` checks it.
 
 ## The cost of a report

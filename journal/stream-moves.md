@@ -1,6 +1,6 @@
 # Streams that move
 
-[docs/failure-handling.md](../docs/failure-handling.md#streams-that-move) has the behavior.
+[docs/design/failure-handling.md](../docs/design/failure-handling.md#streams-that-move) has the behavior.
 
 ## Problem
 

@@ -180,7 +180,7 @@ class FaultLedger:
         self._double_faults.set_groups(list_groups(faulty_slots, parity_count + 1), now, recovery_times)
         for group in {slot[0] for slot, fault in slot_faults if fault.start.destroys_data}:
             self._damage_sets.add((group, frozenset(fault for slot, fault in slot_faults if slot[0] == group)))
-        # A read quorum is all nodes but `parity_count` + 1, and at least two; see docs/positions.md.
+        # A read quorum is all nodes but `parity_count` + 1, and at least two; see docs/design/positions.md.
         min_blocked_count = min(parity_count + 2, self._shape.group_size - 1)
         blocked_slots = {slot for slot, fault in slot_faults if fault.start.blocks_requests}
         self._quorum_losses.set_groups(list_groups(blocked_slots, min_blocked_count), now)

@@ -62,7 +62,7 @@ enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
 
 // Receives one stream from its group: subscriptions, failover, prefix XOR and verification. The caller owns the
 // playback clock and the buffer; Viewer is the usual caller. Nodes push each unit once it fits in kViewerBuffer ahead
-// of the playhead. Units beyond the reserved rate ("Seek rate" in docs/admission.md) get only spare capacity.
+// of the playhead. Units beyond the reserved rate ("Seek rate" in docs/design/admission.md) get only spare capacity.
 //
 // Destruction without Close() is a crash: the reservation stays for a reconnect. Not thread-safe.
 class StreamSession {

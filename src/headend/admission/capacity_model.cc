@@ -10,7 +10,7 @@
 namespace stripecast {
 namespace {
 
-// docs/admission.md derives the formulas.
+// docs/design/admission.md derives the formulas.
 constexpr double kUnitSeconds = 2;
 constexpr double kMaxUnitSeconds = 3;
 constexpr double kViewerBufferSeconds = 6;

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// The [catalog] table of a head-end's configuration. See docs/catalog.md.
+// The [catalog] table of a head-end's configuration. See docs/design/catalog.md.
 struct CatalogOptions {
   // The budget for extra replicas and mirror layers: all stored bytes over title bytes.
   double max_storage_overhead = 1.38;

@@ -21,7 +21,7 @@ const proto::NodeProperties* FindNewDisk(const ClusterState& state, const GroupV
 
 GroupChange PlanDiskAssignment(const GroupView& group, int slot, const proto::NodeProperties& node);
 
-// Decides who holds the slots of the groups that this head-end owns; docs/failure-handling.md lists the rules. An
+// Decides who holds the slots of the groups that this head-end owns; docs/design/failure-handling.md lists the rules. An
 // instance serves one pass over the groups, in which it gives each spare to at most one of them.
 class SparePolicy {
  public:

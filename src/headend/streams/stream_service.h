@@ -11,7 +11,7 @@
 namespace stripecast {
 
 // A head-end's handling of streams: admission, resume, renewal, position lookup and revocation for any group, and the
-// reservations of the groups that it owns. See docs/admission.md and docs/positions.md.
+// reservations of the groups that it owns. See docs/design/admission.md and docs/design/positions.md.
 class StreamService : public DemandSource {
  public:
   // Fails if `options` is invalid. `cluster` and `catalog` must outlive the service.

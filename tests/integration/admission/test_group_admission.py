@@ -145,7 +145,7 @@ def test_group_admission_works_after_owner_with_wrong_clock(start_cluster):
 
 
 def test_group_admission_stops_with_half_of_nodes_dead(start_cluster):
-    """A group with two or more faulty slots admits nobody, and answers `unavailable` (docs/admission.md). Four nodes
+    """A group with two or more faulty slots admits nobody, and answers `unavailable` (docs/design/admission.md). Four nodes
     of eight die, as when one of two hosts fails.
     """
     cluster = start_cluster(spares=0)
@@ -209,7 +209,7 @@ def test_group_admission_continues_after_brief_owner_partition(start_cluster):
 @pytest.mark.slow
 def test_group_admission_waits_for_stalled_viewers():
     """After a double fault, a full group admits no new viewer while admitted ones are still stalled (promise 5;
-    docs/admission.md). Two nodes of a group of four die and return after 10 s.
+    docs/design/admission.md). Two nodes of a group of four die and return after 10 s.
     """
     max_admission_count = 5
     scenario = {
@@ -341,7 +341,7 @@ def test_group_admission_continues_during_outage_of_all_viewers(start_cluster):
 
 def test_group_admission_counts_dead_node_after_owner_change(start_cluster):
     """etcd is down, and the owner crashes and is restarted. After the claim, two nodes of the group of eight die.
-    Expected: no admission; docs/admission.md says that a group with two faulty slots answers `unavailable`.
+    Expected: no admission; docs/design/admission.md says that a group with two faulty slots answers `unavailable`.
     """
     cluster = start_cluster(spares=0, headends=2, gateways=0)
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 30, 0.2, 1))

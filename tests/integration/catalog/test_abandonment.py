@@ -221,7 +221,7 @@ def test_abandonment_keeps_old_version_after_partial_return(start_cluster):
     """Version 1 is in group 0. `ingest --replace` uploads to group 1, whose nodes die just before the publish request
     reaches the head-end; a proxy fixes that order. The command hangs, and the operator interrupts it. Six nodes of
     group 1 return and two do not, so version 2 is unreadable, and the operator abandons group 1.
-    Expected: version 1, the only acknowledged one, is exported. docs/catalog.md: "If that group had the only
+    Expected: version 1, the only acknowledged one, is exported. docs/design/catalog.md: "If that group had the only
     replica of a replacement that was not acknowledged, the previous version is current again."
     """
     cluster = start_cluster(groups=2, spares=0, gateways=0)

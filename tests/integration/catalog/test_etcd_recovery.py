@@ -309,7 +309,7 @@ def test_etcd_recovery_lists_no_incomplete_title(start_cluster):
 def test_etcd_recovery_admits_viewers_of_healthy_group(start_cluster):
     """Trigger: after a power loss, etcd starts empty, and two nodes of group 1 do not start. Every node of group 0
     then stays in the state "rebuilding", with nothing to rebuild.
-    Expected: the titles of group 0 play, as the table in docs/catalog.md, "After a loss of etcd", promises.
+    Expected: the titles of group 0 play, as the table in docs/design/catalog.md, "After a loss of etcd", promises.
     """
     admission_timeout_s = 60
     cluster = start_cluster(groups=2, spares=0, gateways=0)
@@ -333,7 +333,7 @@ def test_etcd_recovery_admits_viewers_of_healthy_group(start_cluster):
 
 
 def test_etcd_recovery_activates_restarted_nodes(start_cluster):
-    """Trigger: group 0 is switched off, and a new title is saved in group 1, which docs/catalog.md allows. Two nodes
+    """Trigger: group 0 is switched off, and a new title is saved in group 1, which docs/design/catalog.md allows. Two nodes
     of group 1 then restart with intact disks, 15 s apart. etcd has no fault.
     Expected: both nodes become active, and the earlier title of group 1 admits viewers.
     """

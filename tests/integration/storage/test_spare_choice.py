@@ -299,7 +299,7 @@ def read_rebuilt_bytes(cluster, name):
 def test_spare_choice_leads_to_progress_beside_seek_loops(start_cluster):
     """A rebuild must make progress at peak load while a minority of the viewers keeps seeking. A group is filled by 36
     viewers that each seek once a second, and by viewers that only play. One node dies, and a spare takes its slot.
-    docs/storage.md promises the rebuild 9% of the link; the test requires a third of that over 20 s.
+    docs/design/storage.md promises the rebuild 9% of the link; the test requires a third of that over 20 s.
     """
     measurement_s = 20
     min_link_share = 0.03

@@ -11,7 +11,7 @@ namespace {
 
 // Longer than a write and its sync take.
 constexpr Duration kUnpauseInterval = 100ms;
-// A smaller group may need its dead node for a resume; see docs/positions.md.
+// A smaller group may need its dead node for a resume; see docs/design/positions.md.
 constexpr size_t kMinSelfSufficientGroupSize = 5;
 constexpr Duration kMaxResumeTime = 1min;
 constexpr Duration kMaxRecoveryTime = 4min;
