@@ -10,7 +10,7 @@ One host cannot answer these: it has no real loss of power, its viewers take hal
 2. **Do 48 nodes carry 12,000 viewers of 4 Mbit/s of all three kinds, with 9,000 titles and TLS, without a stall,** while machines are destroyed, paused and partitioned, and with a seek burst during the rebuild? How do 7+1 and 10+2 compare?
    The files are `scenarios/machines/peak_*.json`.
 3. **Do 1,000 real nodes hold 250,000 playbacks and 5,000 starts a second through the loss of two machines?** One host leaves this open: its benchmark ran out of cores at 2,495 starts a second with
-   stand-ins for most groups, and `thousand_nodes.json` has 20,000 viewers. The file is `scenarios/machines/thousand_nodes_at_load.json`, with 20 nodes on a machine. A thirty-first of it passed on one
+   stand-ins for most groups, and `thousand_nodes.json` has 20,000 viewers. The file is `scenarios/machines/thousand_nodes_at_load.json`, with 20 nodes on a machine, and groups of 6+2, since any two machines may share a group. A thirty-first of it, with 7+1, passed on one
    host: 32 nodes, 8,000 viewers and 160 starts a second, through the loss of one host, with 3.3 cores for nodes, 0.4 for the head-end and 1.4 for viewers. So it needs 52 machines of 6 cores for nodes,
    24 head-ends and 30 viewer machines, if tunnels double that work.
 
