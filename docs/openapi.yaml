@@ -427,6 +427,8 @@ paths:
                 capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
                 reserved_mbit: {type: number}
                 limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
+                machine: &server_machine {type: string, description: "The setting `machine`, or else the server's name."}
+                instance_id: &instance_id {type: string, description: Different for each start of the process.}
       responses:
         "200":
           description: The heartbeat is recorded.
@@ -1053,6 +1055,8 @@ components:
               capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
               reserved_mbit: {type: number}
               limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
+              machine: *server_machine
+              instance_id: *instance_id
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         headends:

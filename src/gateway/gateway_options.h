@@ -17,7 +17,8 @@ inline constexpr StringSyntax kSecretSyntax{
 
 // The settings of a gateway. VisitFields names the keys of its configuration file.
 struct GatewayOptions {
-  std::string name;  // Stable across restarts; unique in the cluster.
+  std::string name;     // Stable across restarts; unique in the cluster.
+  std::string machine;  // A rolling restart takes the processes of one machine together.
   std::string listen = "127.0.0.1:7420";
   std::string metrics_listen;  // Apart from `listen`, which is public. If it is empty, metrics are not served.
   std::vector<std::string> headends;
@@ -42,6 +43,7 @@ struct GatewayOptions {
 
   void VisitFields(auto&& visit) {
     visit("name", name);
+    visit("machine", machine);
     visit("listen", listen, kListenSyntax);
     visit("metrics_listen", metrics_listen, kListenSyntax);
     visit("headends", headends, kHttpServerSyntax);

@@ -14,6 +14,7 @@ namespace stripecast {
 // The settings of a head-end. VisitFields names the keys of its configuration file.
 struct HeadendOptions {
   std::string name;                       // Stable across restarts; unique in the cluster.
+  std::string machine;                    // A rolling restart takes the processes of one machine together.
   std::string listen = "127.0.0.1:7400";  // Nodes and other head-ends.
   std::string http_listen = "127.0.0.1:7401";
   std::string advertise_host;  // Replaces the host of both addresses in what others are given.
@@ -30,6 +31,7 @@ struct HeadendOptions {
 
   void VisitFields(auto&& visit) {
     visit("name", name);
+    visit("machine", machine);
     visit("listen", listen, kListenSyntax);
     visit("http_listen", http_listen, kListenSyntax);
     visit("advertise_host", advertise_host, kHostSyntax);

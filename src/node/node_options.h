@@ -43,6 +43,7 @@ struct NodeOptions {
   std::vector<std::string> headends;   // Their `listen` addresses.
   double link_mbit = 1000;             // The raw rate of the link, in each direction.
   double disk_mib_s = 1000;            // The sustained read rate of the disk.
+  double disk_iops = 0;                // Its random reads a second; 0 selects the default of GetDiskIops.
   uint32_t cache_mib = 128;            // The unit cache.
   uint32_t reserved_memory_mib = 128;  // Made resident at the start, up to what the link sends in 0.5 s.
   Duration scrub_interval = 168h;      // Every stored piece is verified once in this period.
@@ -66,6 +67,7 @@ struct NodeOptions {
     visit("headends", headends, kServerSyntax);
     visit("link_mbit", link_mbit, 1.0);
     visit("disk_mib_s", disk_mib_s, 0.01);
+    visit("disk_iops", disk_iops, 1.0);
     visit("cache_mib", cache_mib);
     visit("reserved_memory_mib", reserved_memory_mib);
     visit("delivery", delivery);
