@@ -23,6 +23,8 @@ struct HeadendOptions {
   // The faults that admission reserves for in a group that this head-end forms or takes over; 0 means its parity_count.
   uint32_t reserved_faults = 0;
   Duration spare_delay = 15s;  // How long a slot is suspected before a spare takes it.
+  // Replaces a shorter spare_delay while the holder's whole machine is down and the group survives another fault.
+  Duration machine_spare_delay = 300s;
   EtcdOptions etcd;
   AdmissionOptions admission;
   CatalogOptions catalog;
@@ -39,6 +41,7 @@ struct HeadendOptions {
     visit("parity_count", parity_count, 1, kMaxParityCount);
     visit("reserved_faults", reserved_faults, 0, kMaxParityCount);
     visit("spare_delay_s", spare_delay);
+    visit("machine_spare_delay_s", machine_spare_delay);
     visit("etcd", etcd);
     visit("admission", admission);
     visit("catalog", catalog);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -50,6 +51,12 @@ struct NodeOptions {
   int64_t process_id = 0;              // Set by the program, for status output.
   std::string mount_point;             // Set by the program; see NodeProperties.
   DeliveryOptions delivery;
+  // Set from a machine's configuration file; see NodeProperties.
+  std::string machine;
+  std::string disk;
+  double machine_link_mbit = 0;
+  // Set by the program if the node has siblings; see MachineLink.
+  std::atomic<int64_t>* machine_link_clock = nullptr;
 
   void VisitFields(auto&& visit) {
     visit("name", name);
