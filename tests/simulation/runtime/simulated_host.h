@@ -47,6 +47,7 @@ struct SimulatedHost {
   CpuQuota* cpu_quota = nullptr;
 
   double disk_mib_s = 500;
+  Duration disk_read_overhead{};  // The time that each read occupies the disk besides its transfer.
   Duration max_disk_latency = 1ms;
   bool has_transient_read_errors = false;  // As when a process has no file descriptor left.
   SimulatedFileSystem file_system;
