@@ -907,6 +907,7 @@ components:
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         track_replica_ids: {type: array, items: {type: string}, description: One for each track. The others are erased.}
+        moved_track_ids: {type: array, items: {type: string}, description: "Listed tracks that move to the end of the revision, which makes one the default again."}
     GroupStorage:
       type: object
       properties:

@@ -17,7 +17,7 @@ the chains of completions.
 | Where do lookups of pointers and lost groups go? | They need I/O between their decisions, so they stay in the coordinator, before the transition. Returning them as actions would have made the pure function an interpreter of itself |
 | One idempotency token | Requests have one, `request_id`; a resume's `client_id` and `sequence` are hashed into it. I first stored only the latest token. But a delayed attempt of a keyed admission would then restart a stream that had been resumed and stopped since. A list of recent tokens would give a delayed resume a later viewer's ticket. So the record keeps the latest of each kind |
 | A renewal's flags | `is_takeover` and `needs_new_replicas` became one ordered scope. A fourth value, `VERSION`, fixes a start during a replacement that got the old version without its lower renditions |
-| `kFailedPrecondition` | A `reason` beside the code would have had to be copied wherever an error is rebuilt. Four new codes need nothing: `kReplicaWithdrawn`, `kSupersededRequest`, `kStaleTicket` and `kNeedsTakeover`. The API keeps `failed_precondition` and 409, and adds `reason` |
+| `kFailedPrecondition` | A `reason` beside the code would have had to be copied wherever an error is rebuilt. Four new codes need nothing: `kReplicaWithdrawn`, `kSupersededRequest`, `kStaleTicket` and one for a gateway's ended sessions, which was deleted with those. The API keeps `failed_precondition` and 409, and adds `reason` |
 | A pause without a position | It was stored as position 0 with a version that had to lose. A report's unit is now optional |
 
 ## Differences in behavior

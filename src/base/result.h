@@ -29,7 +29,6 @@ enum class ErrorCode : uint8_t {
   kReplicaWithdrawn = 12,   // The replica takes no new streams: choose another.
   kSupersededRequest = 13,  // A later request has changed the stream: look it up, and decide again.
   kStaleTicket = 14,        // The ticket has no reservation, or a successor: renew it.
-  kNeedsTakeover = 15,      // A gateway's sessions have ended: take the stream over again.
 };
 
 struct Error {

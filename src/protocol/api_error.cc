@@ -28,7 +28,6 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kReplicaWithdrawn, "failed_precondition", 409, "replica_withdrawn"},
     {ErrorCode::kSupersededRequest, "failed_precondition", 409, "superseded_request"},
     {ErrorCode::kStaleTicket, "failed_precondition", 409, "stale_ticket"},
-    {ErrorCode::kNeedsTakeover, "failed_precondition", 409, "needs_takeover"},
 });
 
 // Returns the mapping of kInternal for an unknown `value`.
