@@ -42,11 +42,11 @@ class AccountDirectory {
   // link's, or empty if that is unknown. A `max_count` of 0 is no limit. Without `copies`, it reads the link's.
   Task<> CheckLinkLimit(uint64_t link_id, std::string account, uint32_t max_count, StreamId stream_id,
                         std::optional<StreamRecordMap> copies = {});
+  // Merges the records of their groups into those of `records` that are not final, or else sets may_be_stale.
+  Task<RecordList> CompleteCopies(StreamRecordMap records);
 
  private:
   Task<StreamList> ListStreams(std::string account, bool includes_archive);
-  // Merges the records of their groups into those of `records` that are not final, or else sets may_be_stale.
-  Task<RecordList> CompleteCopies(StreamRecordMap records);
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);

@@ -49,12 +49,11 @@ class ApiCall {
 
   void Reply(Json response) const;
   void Fail(std::unexpected<Error> error, Duration retry_after = {}) const;
+  void SendResponse(HttpResponse response) const;
 
  private:
   friend class JsonApi;
   struct State;
-
-  void SendResponse(HttpResponse response) const;
 
   std::shared_ptr<State> state_;
 };

@@ -27,6 +27,7 @@ struct PositionReport {
   // When the playhead was, or would have been, at media time 0. Set by the report with which playback begins or
   // continues.
   std::optional<TimePoint> new_phase;
+  std::optional<proto::ViewingSample> sample;
 };
 
 // Identifies one attached viewer connection.
