@@ -40,6 +40,8 @@ struct AdmissionRequest {
   uint32_t max_streams = 0;
   uint32_t max_link_streams = 0;
   int64_t link_signed_unix_ms = 0;
+  int64_t end_unix_s = 0;
+  uint32_t max_height = 0;
   std::function<bool()> is_aborted;  // See ApiRequest.
 };
 
