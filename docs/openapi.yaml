@@ -1059,6 +1059,20 @@ components:
               machine: *server_machine
               instance_id: *instance_id
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        machines:
+          type: array
+          description: The storage machines, sorted by name.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              state:
+                enum: [up, degraded, down]
+                description: It is down if no node answers, and degraded if one is not active, spare or replaced.
+              node_count: {type: integer}
+              link_mbit: {type: number}
+              egress_mbit: {type: number}
+              maintenance_remaining_s: {type: [number, "null"], description: The least of its slot holders.}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         headends:
           type: array
@@ -1088,6 +1102,8 @@ components:
           enum: [active, rebuilding, suspected, disk_failed, down, spare, replaced, orphaned]
           description: See failure-handling.md.
         pid: {type: [integer, "null"], description: Of the last process that registered.}
+        machine: {type: string, description: The node's own name if it has no machine file.}
+        disk: {type: [string, "null"], description: The disk's name in the machine file.}
         data_directory: {type: string}
         failure_domain: {type: string}
         internal_address: {type: string}

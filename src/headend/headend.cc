@@ -18,7 +18,8 @@ class HeadendImpl final : public Headend {
         rpc_client_(RpcClient::Create(runtime, [&keys] { return IssueToken(keys, Role::kServer); })),
         api_(runtime, *http_server_, keys),
         context_{runtime, store, keys, *rpc_server_, *rpc_client_, api_},
-        cluster_(context_, std::move(self), options_.spare_delay, options_.reserved_faults),
+        cluster_(context_, std::move(self), {options_.spare_delay, options_.machine_spare_delay},
+                 options_.reserved_faults),
         cluster_routes_(context_, cluster_, ErasureScheme(options_.group_size, options_.parity_count)) {
     AddMetricsRoute(*http_server_, runtime);
     AddHealthRoute(*http_server_, runtime,

@@ -40,6 +40,13 @@ class NodeImpl final : public Node {
     if (!http_server) return ForwardError(http_server);
     http_server_ = std::move(*http_server);
     AddMetricsRoute(*http_server_, runtime_);
+    const std::string& machine = options_.machine.empty() ? options_.name : options_.machine;
+    prometheus::BuildGauge()
+        .Name("stripecast_node_info")
+        .Help("Always 1; the labels identify the node")
+        .Register(runtime_.metrics)
+        .Add({{"node", options_.name}, {"machine", machine}, {"disk", options_.disk}})
+        .Set(1);
     AddHealthRoute(*http_server_, runtime_, [this] { return viewer_service_ && membership_->IsHealthy(); });
     return {};
   }

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/commands/machine_maintenance.h"
 #include "cli/commands/text_format.h"
 
 namespace stripecast {
@@ -18,23 +19,53 @@ struct NodeCommand {
   std::string name;
 };
 
-struct MaintenanceCommand : NodeCommand {
+struct MaintenancePeriod {
   void AddOptions(CLI::App& app) {
-    NodeCommand::AddOptions(app);
-    auto* duration = app.add_option("--duration", duration_s, "How long no spare replaces the node [900]")
+    auto* duration = app.add_option("--duration", duration_s, "How long no spare replaces it [900]")
                          ->type_name("SECONDS")
                          ->check(MakeRangeValidator(1, 1e6));
     app.add_flag("--end", is_ending, "End the maintenance period")->excludes(duration);
   }
 
-  void Run(CommandContext& context) const {
-    if (is_ending) return SendRequest(context, {.method = "DELETE", .target = "/maintenance"}, "is out of maintenance");
-    SendRequest(context, {.method = "PUT", .target = "/maintenance", .body = {{"duration_s", duration_s}}},
-                fmt::format("is in maintenance for {} s and may be stopped", duration_s));
+  [[nodiscard]] std::string DescribeOutcome() const {
+    return is_ending ? "is out of maintenance"
+                     : fmt::format("is in maintenance for {} s and may be stopped", duration_s);
   }
 
   uint32_t duration_s = 900;
   bool is_ending = false;
+};
+
+struct MaintenanceCommand : NodeCommand {
+  void AddOptions(CLI::App& app) {
+    NodeCommand::AddOptions(app);
+    period.AddOptions(app);
+  }
+
+  void Run(CommandContext& context) const {
+    ApiRequest request{.method = period.is_ending ? "DELETE" : "PUT", .target = "/maintenance"};
+    if (!period.is_ending) request.body = {{"duration_s", period.duration_s}};
+    SendRequest(context, std::move(request), period.DescribeOutcome());
+  }
+
+  MaintenancePeriod period;
+};
+
+struct MachineMaintenanceCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_option("MACHINE", name, "The machine's name")->required();
+    period.AddOptions(app);
+  }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    period.is_ending ? EndMachineMaintenance(session, name) : StartMachineMaintenance(session, name, period.duration_s);
+    const std::string message = fmt::format("Machine {} {}", QuoteText(name), period.DescribeOutcome());
+    context.PrintResult({{"message", message}}, message);
+  }
+
+  std::string name;
+  MaintenancePeriod period;
 };
 
 struct ReplaceCommand : NodeCommand {
@@ -85,6 +116,10 @@ void AddNodeCommands(CLI::App& app, CommandContext& context) {
   AddCommand<ReplaceCommand>(group, context, "replace",
                              "Rebuild the node's slot on a spare; refused while another slot is faulty");
   AddCommand<RetireCommand>(group, context, "retire", "Remove a node that holds no slot from the cluster");
+  CLI::App& machines = AddCommandGroup(app, "machines", "Maintain a machine with all of its nodes");
+  AddCommand<MachineMaintenanceCommand>(
+      machines, context, "maintenance",
+      "Allow a reboot without a rebuild; refused while one of its groups is degraded");
   AddCommand<RetireHeadendCommand>(AddCommandGroup(app, "headends", "Retire a head-end"), context, "retire",
                                    "Remove a stopped head-end from the cluster");
   AddCommand<RetireGatewayCommand>(AddCommandGroup(app, "gateways", "Retire a gateway"), context, "retire",

@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
 #include "cli/local_cluster/local_status.h"
+#include "protocol/machine.h"
 
 namespace stripecast {
 namespace {
@@ -12,6 +13,12 @@ std::string FormatField(const Json& object, const char* key) {
 }
 
 std::string DescribeActivity(const Json& node) {
+  if (node.at("state") == "disk_failed") {
+    const std::string disk = FormatField(node, "disk");
+    const std::string machine = disk == "-" ? "" : FormatField(node, "machine");
+    return fmt::format("{} has failed; {}", DescribeDisk(machine, disk, FormatField(node, "data_directory")),
+                       kFailedDiskRemedy);
+  }
   if (const Json rebuild = node.value("rebuild", Json()); !rebuild.is_null()) {
     if (rebuild.at("total_bytes") == 0) return "checking its data";
     const Json& remaining_s = rebuild.at("remaining_s");
@@ -86,6 +93,19 @@ std::string FormatNodes(const Json& status) {
   return FormatTable(std::move(table));
 }
 
+// Returns nothing if each node has its own configuration file, since the table would repeat that of the nodes.
+std::string FormatMachines(const Json& status) {
+  const auto has_disk_name = [](const Json& node) { return !node.value("disk", Json()).is_null(); };
+  if (std::ranges::none_of(status.at("nodes"), has_disk_name)) return "";
+  Table table = {{"MACHINE", "STATE", "DISKS", "MBIT/S", "LINK", ""}};
+  for (const Json& machine : status.at("machines")) {
+    table.push_back({FormatField(machine, "name"), FormatField(machine, "state"), FormatField(machine, "node_count"),
+                     FormatField(machine, "egress_mbit"), FormatField(machine, "link_mbit"),
+                     DescribeActivity(machine)});
+  }
+  return FormatTable(std::move(table)) + "\n\n";
+}
+
 std::string FormatServers(const Json& status) {
   Table table = {{"SERVER", "STATE", "PID", "URL"}};
   for (const char* key : {"headends", "gateways", "metadata"}) {
@@ -102,8 +122,8 @@ struct StatusCommand {
     const auto directory = context.FindLocalCluster();
     ClientSession& session = context.OpenSessionUnchecked(Role::kAdmin);
     const Json status = directory ? GetLocalStatus(*directory, session) : session.CallApi({.target = "/v1/status"});
-    context.PrintResult(
-        status, fmt::format("{}\n\n{}\n\n{}", FormatGroups(status), FormatNodes(status), FormatServers(status)));
+    context.PrintResult(status, fmt::format("{}\n\n{}{}\n\n{}", FormatGroups(status), FormatMachines(status),
+                                            FormatNodes(status), FormatServers(status)));
   }
 };
 

@@ -1,9 +1,9 @@
 #include "headend/cluster/cluster_controller.h"
 
 #include "headend/cluster/cluster_status.h"
+#include "headend/cluster/machine_status.h"
 #include "headend/cluster/node_registry.h"
 #include "headend/cluster/ownership_policy.h"
-#include "headend/cluster/spare_policy.h"
 
 namespace stripecast {
 namespace {
@@ -15,11 +15,11 @@ constexpr Duration kMaxAdoptionDuration = 30s;
 
 }  // namespace
 
-ClusterController::ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay,
+ClusterController::ClusterController(HeadendContext context, proto::HeadendRecord self, SpareDelays spare_delays,
                                      uint32_t reserved_faults)
     : context_(context),
       loop_(context.runtime.loop),
-      spare_delay_(spare_delay),
+      spare_delays_(spare_delays),
       state_{.self = std::move(self),
              .keys = &context.keys,
              .get_wall_time = [this] { return loop_.GetWallTime(); },
@@ -111,7 +111,8 @@ void ClusterController::ApplyPolicies() {
   const bool should_rebalance = consecutive_round_count_ >= kRebalanceRoundCount &&
                                 (has_all_groups || now - all_groups_time_ > kMaxAdoptionDuration);
   std::ranges::move(PlanTakeovers(state_, now, should_rebalance), std::back_inserter(changes));
-  SparePolicy spare_policy(state_, spare_delay_, now, loop_.GetWallTime());
+  RecordDownMachines(state_, now, spare_delays_.node);
+  SparePolicy spare_policy(state_, spare_delays_, now, loop_.GetWallTime());
   for (const auto& [index, group] : view_.GetGroups()) {
     if (!group.is_owned) continue;
     if (auto change = spare_policy.PlanChange(group)) changes.push_back(std::move(*change));
@@ -135,7 +136,7 @@ void ClusterController::RegisterNode(const proto::RegisterNode& request, const R
     result.set_rejection(mounted.error().message);
     return responder.Reply(result);
   }
-  const auto update = PlanRegistration(state_, request, spare_delay_, loop_.Now(), loop_.GetWallTime());
+  const auto update = PlanRegistration(state_, request, spare_delays_.node, loop_.Now(), loop_.GetWallTime());
   if (!update) return responder.Fail(ForwardError(update));
   if (update->nodes.empty()) return responder.Reply(proto::RegistrationResult());
   store_.CommitUpdate(*update, [this, node = request.properties(), responder](const Result<>& committed) {

@@ -6,6 +6,7 @@
 #include "headend/cluster/group_change.h"
 #include "headend/cluster/headend_poller.h"
 #include "headend/cluster/node_poller.h"
+#include "headend/cluster/spare_policy.h"
 #include "headend/cluster/view_publisher.h"
 
 namespace stripecast {
@@ -46,7 +47,7 @@ inline std::unexpected<Error> MakeCommitError(const Error& error) {
 // ownership and spare policies decide. Every write is a compare-and-swap, so a decision on stale records has no effect.
 class ClusterController {
  public:
-  ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay,
+  ClusterController(HeadendContext context, proto::HeadendRecord self, SpareDelays spare_delays,
                     uint32_t reserved_faults = 0);
 
   [[nodiscard]] const ClusterState& state() const { return state_; }
@@ -86,7 +87,7 @@ class ClusterController {
 
   HeadendContext context_;
   EventLoop& loop_;
-  Duration spare_delay_;
+  SpareDelays spare_delays_;
   ClusterState state_;
   EventLog events_;
   ClusterStore store_;

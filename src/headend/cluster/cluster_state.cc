@@ -216,11 +216,16 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
   // A holder that returns with a new disk has a new id and its old name, and is reserved for its own slot.
   absl::flat_hash_set<std::string_view> reserved_names;
   absl::flat_hash_set<uint64_t> reserved_ids;
+  absl::flat_hash_set<std::string_view> maintained_machines;
   for (const proto::GroupConfig* config : GetGroupConfigs()) {
     for (const auto& slot : config->slots()) {
       reserved_names.insert(slot.node_name());
       reserved_ids.insert(slot.node_id());
       for (const auto& former : slot.former_holders()) reserved_ids.insert(former.node_id());
+      const WallTime maintenance_end{std::chrono::seconds(slot.maintenance_end_unix_s())};
+      if (maintenance_end == WallTime() || maintenance_end <= get_wall_time()) continue;
+      const proto::NodeProperties* holder = records.FindNode(NodeId{slot.node_id()});
+      if (holder != nullptr && !holder->machine().empty()) maintained_machines.insert(holder->machine());
     }
   }
   std::vector<Spare> spares;
@@ -234,8 +239,9 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
       spares.push_back({node, report->status().storage()});
     }
   }
-  std::ranges::stable_sort(spares, {}, [this](const Spare& spare) {
-    return std::pair(spare.storage.has_known_damage(), records.nodes.at(spare.properties.name()).revision);
+  std::ranges::stable_sort(spares, {}, [&](const Spare& spare) {
+    return std::tuple(maintained_machines.contains(spare.properties.machine()), spare.storage.has_known_damage(),
+                      records.nodes.at(spare.properties.name()).revision);
   });
   return spares;
 }

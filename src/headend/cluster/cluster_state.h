@@ -79,7 +79,7 @@ struct ClusterState {
   // Returns whether the stamp has a mount point of an earlier disk of `node`, which `node` lacks.
   [[nodiscard]] bool LacksListedMount(const proto::NodeProperties& node) const;
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first, but those
-  // with known damage last.
+  // with known damage, or on a machine in maintenance, last.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
 
   // A head-end is dead when two reads of etcd show no new heartbeat and it has answered no poll for 2 s, or when its
@@ -113,6 +113,7 @@ struct ClusterState {
   // Its group directory may list groups that `records` has lost, and removals that `records` does not have yet.
   std::function<const proto::CatalogStamp&()> get_catalog_stamp = proto::CatalogStamp::default_instance;
   std::map<std::string, TimePoint> headend_response_times;
+  std::map<std::string, TimePoint> machine_down_times;  // See RecordDownMachines.
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };
 

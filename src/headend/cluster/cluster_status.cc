@@ -6,9 +6,11 @@
 #include <set>
 
 #include "headend/cluster/group_change.h"
+#include "headend/cluster/machine_status.h"
 #include "headend/cluster/restored_nodes.h"
 #include "headend/cluster/spare_policy.h"
 #include "protocol/experience.h"
+#include "protocol/machine.h"
 
 namespace stripecast {
 namespace {
@@ -71,6 +73,18 @@ Duration GetRemainingMaintenance(const NodeEntry& entry, WallTime wall_time) {
   return entry.group == nullptr ? 0s : GetMaintenanceEnd(*entry.group, entry.slot) - wall_time;
 }
 
+std::map<std::string_view, MachineStatus> SummarizeMachines(const ClusterState& state, std::span<const NodeEntry> nodes,
+                                                            TimePoint now, WallTime wall_time) {
+  std::map<std::string_view, MachineStatus> machines;
+  for (const NodeEntry& entry : nodes) {
+    const proto::NodeProperties& node = *entry.properties;
+    machines[GetMachineName(node)].AddNode(
+        node, entry.state, state.FindReport(NodeId{node.node_id()}, now),
+        entry.group != nullptr ? std::optional(GetRemainingMaintenance(entry, wall_time)) : std::nullopt);
+  }
+  return machines;
+}
+
 Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {
   const proto::StorageStatus& storage = report.status().storage();
   const uint64_t remaining_bytes =
@@ -97,6 +111,8 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
           {"slot", has_slot ? Json(entry.slot) : Json()},
           {"state", entry.state},
           {"pid", node.process_id() != 0 ? Json(node.process_id()) : Json()},
+          {"machine", GetMachineName(node)},
+          {"disk", node.disk().empty() ? Json() : Json(node.disk())},
           {"data_directory", node.data_directory()},
           {"failure_domain", node.failure_domain()},
           {"internal_address", node.internal_address()},
@@ -225,10 +241,15 @@ Json MakeClusterStatus(const ClusterState& state, const ViewPublisher& view, con
       {"is_starting", std::ranges::any_of(view.GetGroups() | std::views::values, &GroupView::awaits_reports)},
       {"spare_count", state.GetSpares(now).size()},
       {"nodes", Json::array()},
+      {"machines", Json::array()},
       {"groups", Json::array()},
       {"headends", DescribeHeadends(state, view, now)},
       {"events", Json::array()}};
-  for (const NodeEntry& entry : ListNodes(state, view, now)) {
+  const std::vector<NodeEntry> nodes = ListNodes(state, view, now);
+  for (const auto& [name, machine] : SummarizeMachines(state, nodes, now, wall_time)) {
+    status["machines"].push_back(machine.Describe(name));
+  }
+  for (const NodeEntry& entry : nodes) {
     const proto::NodeReport* report = state.FindReport(NodeId{entry.properties->node_id()}, now);
     status["nodes"].push_back(
         DescribeNode(entry, report != nullptr ? *report : proto::NodeReport::default_instance(), wall_time));
@@ -259,11 +280,16 @@ void UpdateClusterMetrics(const ClusterState& state, const ViewPublisher& view, 
   std::map<std::string_view, int> node_counts = {{"active", 0},   {"rebuilding", 0},  {"suspected", 0},
                                                  {"down", 0},     {"spare", 0},       {"replaced", 0},
                                                  {"orphaned", 0}, {"maintenance", 0}, {"disk_failed", 0}};
-  for (const NodeEntry& entry : ListNodes(state, view, now)) {
+  const std::vector<NodeEntry> nodes = ListNodes(state, view, now);
+  for (const NodeEntry& entry : nodes) {
     const bool is_down = entry.state == "down" || entry.state == "suspected";
     ++node_counts[is_down && GetRemainingMaintenance(entry, wall_time) > 0s ? "maintenance" : entry.state];
   }
   SetLabelledGauges(metrics, "cluster_nodes", "Nodes of the whole cluster", "state", node_counts);
+  std::map<std::string_view, int> machine_counts = {{"up", 0}, {"degraded", 0}, {"down", 0}};
+  for (const auto& [name, machine] : SummarizeMachines(state, nodes, now, wall_time))
+    ++machine_counts[machine.GetState()];
+  SetLabelledGauges(metrics, "cluster_machines", "Storage machines of the whole cluster", "state", machine_counts);
 
   std::map<std::string_view, int> group_counts = {
       {"full", 0}, {"damaged", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};

@@ -215,7 +215,7 @@ std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& gr
   // The report may have expired since the view was made.
   const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, now_);
   if (!CanRebuild(group, slot, group.GetFaultySlots()) || HasSlot(group.unreachable_slots, slot) ||
-      failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
+      failure_duration < std::max(delays_.node, kMinRebuildFailureDuration) ||
       wall_time_ < GetMaintenanceEnd(group, slot) || report == nullptr ||
       report->config_version() < assignment.epoch() ||
       std::ranges::count_if(assignment.former_holders(), &proto::FormerHolder::was_rebuilding) >=
@@ -250,8 +250,12 @@ std::optional<GroupChange> SparePolicy::TakeSpare(const GroupView& group, int sl
 }
 
 bool SparePolicy::IsReplacementDue(const GroupView& group, int slot) const {
-  return HasSlot(group.suspected_slots, slot) && wall_time_ >= GetMaintenanceEnd(group, slot) &&
-         GetSuspicionDuration(group.config, slot, state_.GetGroupReports(group.config, now_)) >= spare_delay_;
+  if (!HasSlot(group.suspected_slots, slot) || wall_time_ < GetMaintenanceEnd(group, slot)) return false;
+  // The nodes of a rebooted machine do not start at the same instant, so it counts as down for delays_.node longer.
+  const bool awaits_reboot =
+      state_.machine_down_times.contains(group.slots[slot].properties.machine()) && group.CountTolerableFaults() > 0;
+  return GetSuspicionDuration(group.config, slot, state_.GetGroupReports(group.config, now_)) >=
+         (awaits_reboot ? std::max(delays_.machine, delays_.node) : delays_.node);
 }
 
 }  // namespace stripecast

@@ -21,12 +21,18 @@ const proto::NodeProperties* FindNewDisk(const ClusterState& state, const GroupV
 
 GroupChange PlanDiskAssignment(const GroupView& group, int slot, const proto::NodeProperties& node);
 
-// Decides who holds the slots of the groups that this head-end owns; docs/design/failure-handling.md lists the rules. An
-// instance serves one pass over the groups, in which it gives each spare to at most one of them.
+// See HeadendOptions.
+struct SpareDelays {
+  Duration node{};
+  Duration machine{};
+};
+
+// Decides who holds the slots of the groups that this head-end owns; docs/design/failure-handling.md lists the rules.
+// An instance serves one pass over the groups, in which it gives each spare to at most one of them.
 class SparePolicy {
  public:
-  SparePolicy(const ClusterState& state, Duration spare_delay, TimePoint now, WallTime wall_time)
-      : state_(state), spare_delay_(spare_delay), now_(now), wall_time_(wall_time), spares_(state.GetSpares(now)) {}
+  SparePolicy(const ClusterState& state, SpareDelays delays, TimePoint now, WallTime wall_time)
+      : state_(state), delays_(delays), now_(now), wall_time_(wall_time), spares_(state.GetSpares(now)) {}
 
   // Returns the most urgent change that `group` needs.
   std::optional<GroupChange> PlanChange(const GroupView& group);
@@ -45,7 +51,7 @@ class SparePolicy {
   [[nodiscard]] bool IsReplacementDue(const GroupView& group, int slot) const;
 
   const ClusterState& state_;
-  Duration spare_delay_;
+  SpareDelays delays_;
   TimePoint now_;
   WallTime wall_time_;
   std::vector<Spare> spares_;

@@ -22,9 +22,9 @@ TEST(SparePolicyTest, KeepsAFailingHolderWhoseReportHasExpiredSinceTheViewWasMad
   state.nodes[NodeId{4}].receive_time = kViewTime;
   state.nodes[NodeId{4}].report.set_is_spare(true);
 
-  const auto change = SparePolicy(state, 0s, kViewTime, wall_time).PlanChange(group);
+  const auto change = SparePolicy(state, {}, kViewTime, wall_time).PlanChange(group);
   EXPECT_TRUE(change && change->config.slots(0).node_id() == 4);
-  EXPECT_FALSE(SparePolicy(state, 0s, kViewTime + 2ms, wall_time).PlanChange(group));
+  EXPECT_FALSE(SparePolicy(state, {}, kViewTime + 2ms, wall_time).PlanChange(group));
 }
 
 // Slot 0 is dead, and a spare is running.
@@ -54,7 +54,7 @@ struct GroupWithDeadNode {
   }
 
   [[nodiscard]] bool IsReplacementPlanned() const {
-    return SparePolicy(state, 15s, kNow, WallTime(1h)).PlanChange(group).has_value();
+    return SparePolicy(state, {15s}, kNow, WallTime(1h)).PlanChange(group).has_value();
   }
 
   static constexpr TimePoint kNow{1h};

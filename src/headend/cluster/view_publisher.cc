@@ -8,6 +8,7 @@
 
 #include "headend/cluster/restored_nodes.h"
 #include "headend/cluster/spare_policy.h"
+#include "protocol/machine.h"
 
 namespace stripecast {
 namespace {
@@ -178,8 +179,12 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
     const bool is_suspected = HasSlot(current.suspected_slots, slot);
     if (is_suspected == was_suspected || (was_suspected && HasSlot(current.unreachable_slots, slot))) continue;
     const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, loop_.Now());
-    const char* cause = "is suspected by a majority";
-    if (report != nullptr && report->has_unreadable_disk()) cause = "cannot read its disk";
+    const proto::NodeProperties& node = current.slots[slot].properties;
+    std::string cause = "is suspected by a majority";
+    if (report != nullptr && report->has_failed_disk()) {
+      cause = fmt::format("cannot {} {}; {}", report->has_unreadable_disk() ? "read" : "write to",
+                          DescribeDisk(node.machine(), node.disk(), node.data_directory()), kFailedDiskRemedy);
+    }
     if (report != nullptr && state_.HasOtherKeys(*report))
       cause = "has other keys than this head-end; copy key_file to it";
     if (report != nullptr && state_.HasLaterClock(*report))

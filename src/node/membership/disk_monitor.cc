@@ -4,6 +4,7 @@
 
 #include "io/loop_tasks.h"
 #include "node/membership/membership_files.h"
+#include "protocol/machine.h"
 
 namespace stripecast {
 namespace {
@@ -61,7 +62,9 @@ void DiskMonitor::PublishResult(const Result<>& result) {
   if (result) {
     spdlog::info("the disk accepts writes again");
   } else {
-    spdlog::error("the disk has failed: {}", result.error().message);
+    const NodeOptions& options = context_.options;
+    spdlog::error("{} has failed: {}; {}", DescribeDisk(options.machine, options.disk, options.data_directory),
+                  result.error().message, kFailedDiskRemedy);
   }
   on_change_();
 }

@@ -37,7 +37,11 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
   proto::NodeProperties properties;
   properties.set_name(options.name);
   const std::string address = AdvertiseAddress(context.rpc_server.GetAddress(), options.advertise_host);
-  properties.set_failure_domain(options.failure_domain.empty() ? GetAddressHost(address) : options.failure_domain);
+  const std::string default_domain = options.machine.empty() ? GetAddressHost(address) : options.machine;
+  properties.set_failure_domain(options.failure_domain.empty() ? default_domain : options.failure_domain);
+  properties.set_machine(options.machine);
+  properties.set_disk(options.disk);
+  properties.set_machine_link_mbit(options.machine_link_mbit);
   properties.set_internal_address(address);
   properties.set_viewer_address(AdvertiseAddress(viewer_address, viewer_host));
   properties.set_http_address(AdvertiseAddress(http_address, options.advertise_host));

@@ -71,7 +71,7 @@ struct ControlPlane::HeadendProcess : RpcProcess {
         http(HttpServer::Listen(process.runtime(), name + ":2").value()),
         api(process.runtime(), *http, plane.keys_),
         context{process.runtime(), store, plane.keys_, *server, *client, api},
-        controller(context, MakeHeadendRecord(process), 15s),
+        controller(context, MakeHeadendRecord(process), {15s, 300s}),
         routes(context, controller, ErasureScheme(plane.shape_.group_size, plane.shape_.parity_count)) {}
   ~HeadendProcess() { process.Kill(); }
 
@@ -111,6 +111,10 @@ void ControlPlane::StartNode(const std::string& name, const std::string& failure
   NodeProcess& node = *(nodes_[name] = std::make_unique<NodeProcess>(world, keys_, name, ++last_port_));
   node.options.name = name;
   node.options.failure_domain = name.starts_with("node") ? "rack" + name.substr(name.rfind('-')) : failure_domain;
+  if (shape_.has_machines && name.starts_with("node")) {
+    node.options.machine = "machine" + name.substr(name.rfind('-'));
+    node.options.failure_domain.clear();
+  }
   for (uint32_t index = 0; index < shape_.headend_count; ++index) {
     node.options.headends.push_back(fmt::format("headend-{}:1", index));
   }

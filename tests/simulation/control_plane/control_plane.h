@@ -18,6 +18,7 @@ struct ControlPlaneShape {
   uint32_t headend_count = 1;
   uint64_t seed = 1;
   uint32_t parity_count = 1;
+  bool has_machines = false;  // Puts each "node-G-S" on "machine-S" instead of in a rack.
 };
 
 // The production membership and cluster control code in the simulator, without titles or viewers. Storage is a model in
