@@ -22,6 +22,7 @@ struct Adaptivity {
   bool needs_any_two_renditions = false;
   bool is_direct = false;              // Requests the delivery DIRECT. The grant's ticket states whether it has that.
   bool is_cdn = false;                 // Requests the delivery CDN instead.
+  bool is_download = false;            // Requests the delivery DOWNLOAD instead.
   std::string audio;                   // For a viewer that is not adaptive.
   bool allows_stale_position = false;  // See proto::ResumeRequest.
 };
