@@ -14,6 +14,9 @@ namespace stripecast {
 
 // The catalog's replicas in one group. Byte counts are over all slots.
 struct GroupContents {
+  // Omits the writes in progress, and includes what the nodes have yet to erase.
+  [[nodiscard]] uint64_t GetWrittenBytes() const { return stored_bytes - unwritten_bytes; }
+
   absl::btree_map<ReplicaId, const proto::TitleRecord*> replicas;
   // By Entry::sequence, which rises with each change.
   absl::btree_map<uint64_t, const proto::TitleRecord*> titles_by_sequence;

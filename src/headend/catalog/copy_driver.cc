@@ -134,7 +134,8 @@ void RecordSteps(const CatalogContext& context, const std::vector<ReplicaStep>& 
     if (replica == nullptr || !IsCopying(*replica)) continue;
     if (!step.status && IsFatal(step.status.error(), *replica)) {
       if (step.status.error().code == ErrorCode::kResourceExhausted) {
-        RecordRefusedMove(index, context.loop.GetWallTime(), draft.title,
+        RecordRefusedMove(index, context.store.index().GetGroupContents(index).GetWrittenBytes(),
+                          context.loop.GetWallTime(), draft.title,
                           IsMove(*replica) ? GetRebalanceGeneration(context.store.state().stamp()) : 0);
       }
       RecordRefusedAddition(step.status.error(), index, /*mirror_level=*/0, draft.title);

@@ -230,11 +230,13 @@ class MovePlanner {
 
 }  // namespace
 
-void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation) {
+void RecordRefusedMove(GroupIndex group, uint64_t written_bytes, WallTime now, proto::TitleRecord& title,
+                       uint64_t rebalance_generation) {
   EraseIf(*title.mutable_refused_moves(),
           [group](const proto::RefusedMove& earlier) { return earlier.group() == group; });
   proto::RefusedMove& refusal = *title.add_refused_moves();
   refusal.set_group(group);
+  refusal.set_written_bytes(written_bytes);
   refusal.set_time_unix_ms(now.time_since_epoch() / 1ms);
   refusal.set_rebalance_generation(rebalance_generation);
 }

@@ -26,9 +26,11 @@ struct MovePlan {
   std::map<GroupIndex, std::string> drain_obstacles;
 };
 
-// Makes a drain avoid `group` for `title` for two minutes, after which space may have been freed. The rebalance
-// of `rebalance_generation` never repeats the move: copies that take longer to fail would take turns without end.
-void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation = 0);
+// Makes a drain avoid `group` for `title` for two minutes, or until the group has less than `written_bytes`. The
+// rebalance of `rebalance_generation` never repeats the move: copies that take longer to fail would take turns without
+// end.
+void RecordRefusedMove(GroupIndex group, uint64_t written_bytes, WallTime now, proto::TitleRecord& title,
+                       uint64_t rebalance_generation = 0);
 
 // Returns the next moves: those that complete or retire incomplete copies, those that give a title its
 // prepared_copy_count, those out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.

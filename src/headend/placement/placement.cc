@@ -58,6 +58,7 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
                            .total_bytes = total_bytes * group_size,
                            .used_bytes = contents.stored_bytes - contents.reclaiming_bytes,
                            .free_bytes = free_bytes * group_size,
+                           .written_bytes = contents.GetWrittenBytes(),
                            .is_readable = is_readable,
                            .is_rebuilding = !group.config.is_draining() && group.unrebuilt_slots != 0 &&
                                             (group.suspected_slots | group.unreachable_slots) == 0};

@@ -26,6 +26,8 @@ struct GroupSpace {
   // Both count the writes in progress as complete.
   uint64_t used_bytes = 0;
   uint64_t free_bytes = 0;
+  // See GroupContents::GetWrittenBytes.
+  uint64_t written_bytes = 0;
   // See GroupView::IsReadable.
   bool is_readable = true;
   // The refusal_cause is a rebuild on a running node.

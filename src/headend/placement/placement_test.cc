@@ -145,12 +145,34 @@ TEST_F(PlacementTest, AMoveThatADiskHasRefusedIsAnObstacleUntilItsRetry) {
   AddGroup();
   groups[0].config.set_is_draining(true);
   proto::TitleRecord title = index.entries().begin()->second.title;
-  RecordRefusedMove(1, WallTime(1h), title);
+  RecordRefusedMove(1, /*written_bytes=*/0, WallTime(1h), title);
   index.PutTitle(title, 2);
   MovePlan plan = PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(61min));
   EXPECT_TRUE(plan.moves.empty());
   EXPECT_THAT(plan.drain_obstacles[0], HasSubstr("group 1 lacks the space"));
   EXPECT_EQ(PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(63min)).moves.size(), 1);
+}
+
+TEST_F(PlacementTest, ARefusedMoveIsRepeatedOnceSpaceIsFreed) {
+  AddGroup();
+  AddGroup();
+  AddSplitTitle({0});
+  proto::TitleRecord moved_title = index.entries().begin()->second.title;
+  AddSplitTitle({1});
+  proto::TitleRecord deleted_title = *index.GetGroupContents(1).replicas.begin()->second;
+  groups[0].config.set_is_draining(true);
+  RecordRefusedMove(1, index.GetGroupContents(1).GetWrittenBytes(), WallTime(1h), moved_title);
+  index.PutTitle(moved_title, ++last_id);
+  const auto count_moves = [this] {
+    return PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(61min)).moves.size();
+  };
+  EXPECT_EQ(count_moves(), 0);
+  deleted_title.mutable_replicas(0)->set_state(proto::REPLICA_STATE_RETIRING);
+  index.PutTitle(deleted_title, ++last_id);
+  EXPECT_EQ(count_moves(), 0);
+  deleted_title.clear_replicas();
+  index.PutTitle(deleted_title, ++last_id);
+  EXPECT_EQ(count_moves(), 1);
 }
 
 TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
@@ -159,7 +181,7 @@ TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
   AddGroup();
   for (const char* name : {"1", "2", "3", "4"}) {
     proto::TitleRecord title = *index.FindByExactName(name);
-    RecordRefusedMove(1, WallTime(1h), title, /*rebalance_generation=*/1);
+    RecordRefusedMove(1, /*written_bytes=*/0, WallTime(1h), title, /*rebalance_generation=*/1);
     index.PutTitle(title, ++last_id);
   }
   const auto plan_moves = [this](uint64_t rebalance_generation) {

@@ -54,7 +54,8 @@ bool TitlePlacement::HasRoom(GroupIndex group, const TitleCopy* model, uint64_t 
   const auto is_refusal = [&](const proto::RefusedMove& refusal) {
     if (refusal.group() != group) return false;
     if (rebalance_generation != 0) return refusal.rebalance_generation() == rebalance_generation;
-    return std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
+    return groups_.at(group).written_bytes >= refusal.written_bytes() &&
+           std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
   };
   return groups_.at(group).free_bytes > CountMissingBytes(group, model) &&
          std::ranges::none_of(title_.refused_moves(), is_refusal);

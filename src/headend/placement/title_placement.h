@@ -32,8 +32,8 @@ class TitlePlacement {
 
   // Returns the bytes of the parts that `group` lacks, with the mirror levels of `model` unless that is null.
   [[nodiscard]] uint64_t CountMissingBytes(GroupIndex group, const TitleCopy* model = nullptr) const;
-  // Returns whether they fit, and no disk of `group` has refused the title: recently or, unless
-  // `rebalance_generation` is 0, during that rebalance.
+  // Returns whether they fit, and no disk of `group` has refused the title: recently and with no space freed since
+  // or, unless `rebalance_generation` is 0, during that rebalance.
   [[nodiscard]] bool HasRoom(GroupIndex group, const TitleCopy* model = nullptr,
                              uint64_t rebalance_generation = 0) const;
   // Returns whether `group` is healthy, and has no copy or one that is neither complete nor being written.
