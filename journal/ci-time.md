@@ -40,3 +40,10 @@ CPU seconds to compile two typical files with the `asan` flags, one run each:
 - fmt is 79% of the code in `rebuilder.cc`'s object, because spdlog instantiates `fmt::detail::vformat_to` in each of 32 files.
   An `extern template` would save an estimated 25 s, but would name a symbol that is internal to fmt.
 - Compiling the next preset during the cluster tests could hide five minutes, but CPU starvation makes those tests stall.
+
+## Simulated hours
+
+With peer leases, an idle simulated group sends 112 requests a second. Six tests waited for hours until records were archived, which took 93 to 796 s
+each under ASan, and CI took 37 minutes. They now advance the wall clocks, by which the nodes judge a record's age, and run for 12 minutes. The first attempt changed
+`wall_clock_error`, which only a new process reads; five of the six tests passed without any ageing. A partition during the wait was rejected, because the
+nodes copy each other's records after it.

@@ -104,11 +104,17 @@ class ClusterStarter {
   // Each head-end learns by itself that a group is ready, and a client may choose any of them.
   Blocker FindUnreadyHeadend() {
     for (const BackgroundProcess& process : directory_.ListProcesses(ProcessKind::kHeadend)) {
-      const auto response = session_.SendHttpRequest(
-          directory_.ReadUrl(ProcessKind::kHeadend, process.name),
-          {.target = "/v1/status", .headers = {{"authorization", "Bearer " + session_.GetToken()}}}, 2s);
+      const auto fetch_resource = [&](const std::string& target) {
+        return session_.SendHttpRequest(
+            directory_.ReadUrl(ProcessKind::kHeadend, process.name),
+            {.target = target, .headers = {{"authorization", "Bearer " + session_.GetToken()}}}, 2s);
+      };
+      const auto response = fetch_resource("/v1/status");
       if (!response || response->status != 200) return process.name + " gives no status";
       if (Blocker blocker = FindUnreadyGroup(Json::parse(AsText(response->body.span())))) return blocker;
+      // After a loss of etcd, the groups can admit before the catalog is complete.
+      const auto listing = fetch_resource("/v1/titles?limit=1");
+      if (!listing || listing->status != 200) return process.name + " is restoring the catalog";
     }
     return std::nullopt;
   }

@@ -28,6 +28,19 @@ class ShardTest : public AccountTest {
     SetGroupPaused(group, is_down);
     for (auto& headend : headends) headend->groups.at(group).unreachable_slots = is_down ? kAllSlots : 0;
   }
+  // A running node needs over four hours for that. One with an empty disk stores them there when it copies them.
+  void MoveOldRecordsToBucketFiles(GroupIndex group) {
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+      std::optional<TestNode>& node = nodes[group][slot];
+      node->process.CutPower();
+      SimulatedFileSystem& disk = node->process.host().file_system = SimulatedFileSystem();
+      node.emplace(world, keys, configs[group], slot);
+      ASSERT_TRUE(world.RunUntil([&] { return node->positions->HasCopiedRecords(); }));
+      world.RunFor(2s);
+      const auto is_bucket_file = [](const FileInfo& file) { return file.name.starts_with("bucket"); };
+      ASSERT_TRUE(std::ranges::any_of(disk.ListDirectory("positions").value(), is_bucket_file));
+    }
+  }
   Result<Admission> AdmitForAccount(const std::string& account, const std::string& idempotency_key = "") {
     const AdmissionRequest request{.title = "film", .account = account, .idempotency_key = idempotency_key};
     return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
@@ -367,7 +380,8 @@ TEST_F(ShardTest, PositionsAndRevocationsFollowTheShardsToAnEntirelyNewSetOfGrou
   const proto::LinkClaims link = SignLink();
   ASSERT_TRUE(RevokeLink(link));
   for (int index = 0; index < 8; ++index) WatchAndStop(fmt::format("old-{}", index), 90s);
-  world.RunFor(6h);  // Those copies are in bucket files.
+  AgeRecords(6h);
+  for (const GroupIndex group : {0, 1, 2}) MoveOldRecordsToBucketFiles(group);
   for (int index = 0; index < 8; ++index) WatchAndStop(fmt::format("new-{}", index), 50s);
   for (const GroupIndex group : {3, 4, 5}) FormGroup(group);
   for (const GroupIndex group : {0, 1, 2}) SetDraining(group);

@@ -71,6 +71,8 @@ void ApplyMove(const CatalogContext& context, const CopyMove& move, CatalogStore
     return;
   }
   if (!move.target) return RetireCopy(draft.title, move.source.value_or(ReplicaId{}), context.GetIntactPredicate());
+  // What the title seems to lack may be in a group that has yet to be restored.
+  if (source == nullptr && !context.CheckComplete()) return;
   const int first_index = draft.title.replicas_size();
   StartCopyTo(context, *move.target, move.source.value_or(ReplicaId{}), draft);
   if (source == nullptr || !move.keeps_layers) return;

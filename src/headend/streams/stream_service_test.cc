@@ -380,7 +380,7 @@ TEST_F(GroupOfFourTest, TwoStaleDisksWithADeadPeerGiveAnErrorUntilThatPeerReturn
 TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   const Admission admission = AdmitStream().value();
   ReportPosition(admission, {.media_time = 50s, .is_closed = true}, 0b111);
-  world.RunFor(2h);
+  AgeRecords(2h);
   SetDraining(0);
   const SimulatedFileSystem stale_disk = world.GetHost("node-1-1").file_system.CreateSnapshot();
   nodes[1][0].reset();
@@ -391,7 +391,7 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
     nodes[1][slot].reset();
     if (disk) world.GetHost(fmt::format("node-1-{}", slot)).file_system = *disk;
     nodes[1][slot].emplace(world, keys, configs[1], slot);
-    world.RunFor(1h);
+    AgeRecords(1h);
   };
   restart_node(0, std::nullopt);
   restart_node(2, SimulatedFileSystem());
@@ -431,7 +431,7 @@ class MissedImportTest : public StreamServiceTest {
   StreamId StoreOldStream() {
     const Admission admission = AdmitStream().value();
     ReportPosition(admission, {.media_time = 50s, .is_closed = true});
-    world.RunFor(2h);
+    AgeRecords(2h);
     return admission.stream_id;
   }
 
@@ -690,7 +690,7 @@ TEST_F(StreamServiceTest, StaleDiskDoesNotVoteBeforeItHasCaughtUp) {
 TEST_F(StreamServiceTest, RecentAndArchivedPositionsSurviveTheReplacementOfEveryNode) {
   const Admission archived = AdmitStream().value();
   ReportPosition(archived, {.media_time = 100s, .is_closed = true}, 0b111);
-  world.RunFor(140min);
+  AgeRecords(140min);
   const Admission recent = AdmitStream().value();
   ReportPosition(recent, {.media_time = 200s}, 0b111);
   for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
@@ -1014,7 +1014,7 @@ TEST_F(StreamServiceTest, AResumeOfAnArchivedStreamGetsAReplicaIfAReservationArr
 TEST_F(StreamServiceTest, AnArchivedRevocationFencesATicketBeforeAnyMediaIsSent) {
   const Admission admission = AdmitStream().value();
   ASSERT_TRUE(world.Await([&](auto done) { api.RevokeStream(admission.stream_id, done); }));
-  world.RunFor(62min);
+  AgeRecords(62min);
   PositionService& positions = *nodes[0][7]->positions;
   EXPECT_EQ(world.Await([&](auto done) { positions.CheckArchivedFence(ReadTicket(admission), done); }).error().code,
             ErrorCode::kPermissionDenied);

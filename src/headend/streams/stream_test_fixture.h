@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "client/api/headend_client.h"
 #include "client/api/stream_api.h"
 #include "headend/streams/stream_test_servers.h"
@@ -45,6 +47,7 @@ class StreamServiceTest : public testing::Test {
       proto::SlotAssignment& assignment = *configs[group].add_slots();
       assignment.set_node_name(fmt::format("node-{}-{}", group, slot));
       assignment.set_internal_address(assignment.node_name() + ":1");
+      world.GetHost(assignment.node_name()).wall_clock_error = skipped_duration;
     }
     for (SlotIndex slot = 0; slot < group_size; ++slot) nodes[group][slot].emplace(world, keys, configs[group], slot);
   }
@@ -101,6 +104,20 @@ class StreamServiceTest : public testing::Test {
       if (get_disk) nodes[0][slot]->process.host().file_system = get_disk(slot);
       nodes[0][slot].emplace(world, keys, configs[0], slot);
     }
+  }
+
+  // Advances every wall clock by `duration`, and runs until each node has archived its idle records and advanced its
+  // catch-up marks. An hour of the nodes' lease renewals would take minutes to simulate under a sanitizer.
+  void AgeRecords(Duration duration) {
+    world.RunFor(1min);  // The owners end unused reservations, which updates their records.
+    client_process.loop().ShiftWallClock(duration);
+    for (auto& headend : headends) headend->process.loop().ShiftWallClock(duration);
+    for (auto& node : nodes | std::views::join) {
+      if (node) node->process.loop().ShiftWallClock(duration);
+    }
+    skipped_duration += duration;
+    for (auto& [name, host] : world.hosts()) host.wall_clock_error += duration;
+    world.RunFor(11min);
   }
 
   Result<Admission> AdmitStream(const std::string& idempotency_key = "") {
@@ -169,6 +186,7 @@ class StreamServiceTest : public testing::Test {
   std::unique_ptr<HeadendClient> client =
       HeadendClient::Create(client_process.runtime(), {"headend-1:2"}, IssueToken(keys, Role::kBackend));
   StreamApi api{*client};
+  Duration skipped_duration{};  // By AgeRecords.
   Duration next_start_time{};
   uint64_t last_sequence = 0;
 };

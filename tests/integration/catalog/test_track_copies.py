@@ -6,12 +6,13 @@ from typing import Any
 
 
 from tests.support.api_calls import wait_for_catalog
-from tests.support.etcd_faults import erase_etcd
+from tests.support.etcd_faults import erase_etcd, start_without_nodes
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, encode_media
 from tests.support.polling import wait_until
 from tests.support.stored_files import destroy_node
+from tests.support.stream_records import sum_metric
 from tests.support.title_replicas import count_replica_files, list_replicas
 from tests.support.title_transfers import lose_added_rendition
 
@@ -64,6 +65,25 @@ def test_prepared_copies_get_an_added_track_and_survive_a_loss_of_etcd(
     assert "only 2 healthy groups" in cluster.run("titles", "prepare", "film", "--replicas", 3, check=False).stderr
     cluster.run("titles", "release", "film")
     wait_until(lambda: list(map_group_tracks(cluster).values()) == [[0, 1, 2]], "one copy is reclaimed")
+
+
+def test_restore_does_not_replace_a_prepared_copy_that_it_has_yet_to_find(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(groups=3, group_size=3, spares=0, gateways=0)
+    cluster.run("ingest", make_film(duration_s=DURATION_S), "--title", "film", "--as-tracks")
+    groups = cluster.run_json("titles", "prepare", "film", "--replicas", 2)["groups"]
+    late_nodes = [node for node in cluster.get_status()["nodes"] if node["group"] == max(groups)]
+
+    def count_planner_rounds() -> float:
+        return sum_metric(cluster, "headends", "planner_rounds_total")
+
+    erase_etcd(cluster)
+    with start_without_nodes(cluster, late_nodes):
+        wait_until(lambda: "catalog_restored" in cluster.read_log("headend-0"), "the first copy is restored")
+        last_round = count_planner_rounds() + 4
+        wait_until(lambda: count_planner_rounds() >= last_round, "the planner has seen that copy")
+    assert map_group_tracks(cluster) == dict.fromkeys(groups, [0, 1])
 
 
 def test_removed_track_stays_until_its_viewer_ends(

@@ -122,7 +122,7 @@ TEST_F(GatewayTest, AGatewayThatWasPausedThroughARevocationServesNothing) {
 
 TEST_F(GatewayTest, ReportsWithoutNumbersKeepTheirOrderAcrossGatewaysWithWrongClocks) {
   const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
-  gateway_.process.host().wall_clock_error += 1h;
+  gateway_.process.loop().ShiftWallClock(1h);
   for (const int position_s : {100, 20, 60, 10}) {
     SimulatedGateway& gateway = position_s >= 60 ? gateway_ : other_gateway_;
     ASSERT_TRUE(Report(gateway, claims, position_s * 1s, PlayerState::kPaused));
