@@ -89,6 +89,32 @@ missing machine's address is replaced with its role.
 In both runs, no viewer began to stall from 90 to 120 s, which covers the partition and the start of both rebuilds. Undeclared faults decided the verdicts: each run had several nodes that the hypervisor slowed for 3 to 15 s. That favors 10+2 on such machines, at a price. With links of 1.8 Gbit/s and two
 faults reserved, it fits 12,000 viewers only by giving some the lower rendition. Its lower load also relieved the viewers' machines, so 19 against 765 is not the layout's gain.
 
+### 5 and 6. A thousand nodes: failed
+
+Build `eda30fa4`. 52 machines of 6 cores had 20 nodes each, 24 head-ends had 3 cores each, and 30 viewer machines had 5.
+
+**Run 5 never started.** After 110 s, only 40 of 125 groups were formed. All 109 runners polled the status of 1,000 nodes at the first head-end, which also formed the groups, and its loop was saturated.
+The runners now ask different head-ends, and less often. The same cluster then formed in 15 s.
+
+**Run 6 failed twice over.** 150 concurrent ingests through 24 head-ends contended for the catalog: most machines saved their 167 titles in 14 s, but 96 titles on 10 machines got "cannot update the catalog in etcd within 5 s" for 15 s.
+Those machines gave up, so only 166,667 of the 250,000 viewers were offered. That was already too many:
+
+| Time (s) | Viewers | Admissions a second | Refusals a second | Cores of the nodes; of the head-ends |
+|---|---|---|---|---|
+| 24 | 75,680 | 4,347 | 3,213 | 104; 16 |
+| 36 | 104,757 | 4,214 | 6,357 | 111; 17 |
+| 48 | 110,413 | 2,257 | 25,953 | 100; 18 |
+| 108, two machines lost | 119,433 | 2,378 | 7,827 | 103; 19 |
+
+No unit of 5.4 million was wrong, and no position. But **85,610 sessions stalled or failed,** of which about 2% of all sessions had asked for an unsaved title. The stalls began at 35 s, long before the faults. A node's machine then used
+3.5 to 4 of its 6 cores, half of that in the nodes and the rest in its tunnel, and the hypervisor took over 1.3 cores from nine of them. Nodes on those machines declared that they lagged 399 times, which turned their units into
+reconstructions on machines that were equally short. Groups then shed streams, some for the remaining 85 s. Half of one machine's refusals named the CPU, and half the head-ends' queue.
+
+**Wrong guess:** that tunnels would double the work of one host. The nodes themselves needed as much CPU time for 110,000 viewers and 4,000 starts a second as the rehearsal predicted for 250,000 and 5,000. Two parities, refusals and
+slower processors all contribute, and the run does not separate them. A rerun with all viewers could only have been worse, so none was made.
+
+What it shows about the product: admission counts a node's own CPU time and its waits, but admitted up to a load at which a few seconds of stolen cores cascade. It would need a margin for nodes that share a machine with kernel or tunnel work.
+
 ### What the next run needs
 
 - About 60 viewer machines, so that each needs at most 850 Mbit/s. Every one that failed still received over 800.

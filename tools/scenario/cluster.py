@@ -35,6 +35,8 @@ class Cluster:
         self._servers_by_name = {server.name: server for server in self.servers}
         self._initial_spares = self.nodes[self._shape.slot_count :]
         self._leader = self.headends[0]
+        first_index = testbed.first_headend_index % len(self.headends)
+        self.polled_headends = self.headends[first_index:] + self.headends[:first_index]
 
         configurator = Configurator(self._shape, testbed.options, testbed.workspace / "configuration")
         self.http = HttpClient(configurator.token_file.read_text(), configurator.ca_file)
@@ -144,8 +146,8 @@ class Cluster:
         return await self._check_status(lambda status: len(status["nodes"]) == count)
 
     async def _check_status(self, condition: Callable[[Status], bool]) -> bool:
-        """Returns whether the status of every head-end meets `condition`."""
-        for headend in self.headends:
+        """Returns whether the status of every head-end meets `condition`. Only the coordinator asks more than one."""
+        for headend in self.headends if self._testbed.is_coordinator else self.polled_headends[:1]:
             if not (await self.refresh_status([headend]) and condition(self.status)):
                 return False
         return True

@@ -167,7 +167,7 @@ class ScenarioRun:
 
     async def _refresh_status(self) -> None:
         request_time = self._get_time()
-        if await self._cluster.refresh_status(self._list_reachable(self._cluster.headends)):
+        if await self._cluster.refresh_status(self._list_reachable(self._cluster.polled_headends)):
             self._record_status(request_time)
 
     async def _poll_status(self) -> None:

@@ -38,6 +38,7 @@ class Testbed:
     is_coordinator: bool = True  # This runner forms the groups, prepares titles and revokes accounts.
     title_slice: slice = field(default_factory=lambda: slice(None))  # Its part of the titles to save and read back.
     poll_interval_factor: float = 1  # Above 1 if many runners poll the head-ends.
+    first_headend_index: int = 0  # The head-end that this runner polls first. Many runners would saturate one.
     hosts: list[Host] = field(default_factory=list)
     servers: list[Server] = field(default_factory=list)
 

@@ -27,6 +27,7 @@ from tools.scenario_file import ClusterShape, ScenarioError, parse_scenario
 
 # Machines other than the coordinator poll the head-ends less often once there are more than this many.
 MAX_FULL_RATE_POLLER_COUNT = 20
+MAX_FULL_RATE_NODE_COUNT = 250  # They also do above this many nodes, because the status lists each one.
 SNAPSHOT_WAIT_S = 5  # The pause halfway through the ingest, in which the nodes' machines save their snapshots.
 READ_BACK_MARGIN_S = 1  # The read-back must end this long before the servers do.
 
@@ -118,6 +119,10 @@ def choose_cores(shape: ClusterShape) -> dict[str, list[int]]:
     }
 
 
+def compute_poll_interval_factor(machine_count: int, shape: ClusterShape) -> float:
+    return max(1, machine_count / MAX_FULL_RATE_POLLER_COUNT) * max(1, shape.slot_count / MAX_FULL_RATE_NODE_COUNT)
+
+
 def compress_histories(directory: Path) -> None:
     for path in list(directory.glob("*.log")):
         with path.open("rb") as source, gzip.open(f"{path}.gz", "wb", compresslevel=3) as target:
@@ -156,7 +161,8 @@ def run_machine(parameters: RunParameters, options: RunOptions, output_directory
             viewer_host_count=len(viewer_machines),
             is_coordinator=is_coordinator,
             title_slice=title_slice,
-            poll_interval_factor=1 if is_coordinator else max(1, len(machines) / MAX_FULL_RATE_POLLER_COUNT),
+            poll_interval_factor=1 if is_coordinator else compute_poll_interval_factor(len(machines), scenario.cluster),
+            first_headend_index=0 if is_coordinator else machines.index(machine),
         )
         try:
             record = asyncio.run(MachineRun(testbed, parameters, machine).run_part())
