@@ -95,3 +95,66 @@ registration, the list and its revocations. [start-cost.md](start-cost.md#the-se
 | Seed 711, three groups of four | 1 of 251,188: a segment request that was aborted at one gateway, just before a stop at the other, restarted the stream. [Three such races](bugs/gateway-segment-request-undoes-stop.md) are fixed |
 | Seed 712, four groups of four, twice | 1 of 272,647: a node served a revoked stream's unit just after a power loss. With the nodes' check for missed fences, 2 of 273,108: the same while a node was isolated |
 | Seed 713, three groups of four | No violation in 259,397 checks |
+
+## The rules as built in 0.4
+
+### Limit concurrent streams
+
+```sh
+stripecast url dune --account customer-17 --max-streams 2
+```
+
+Pass `max_streams` with each `POST /v1/streams` or `POST /v1/urls`. The new viewer is neither refused nor delayed: once it
+has used its grant, the account's oldest active streams beyond the limit are revoked. That takes up to 0.2 s.
+A customer who reloads a page is therefore not locked out by the abandoned stream. To refuse the new viewer
+instead, list the account's streams first.
+
+- A grant is *used* when its viewer connects to a node. A gateway does that when it answers a player whose connection is still
+  open. A request that its client has abandoned therefore displaces nobody, however late it runs, and its reservation ends after 30 s.
+- A gateway's playback whose player has [never reported](../docs/players.md#positions-and-reservations) and whose latest video
+  segment is the title's last is revoked before older streams, so the next episode does not displace another viewer. A seek back undoes that.
+- The limit is that of the active stream in use that started or resumed last. A resume through a URL takes the URL's limit, and
+  `POST /v1/streams/{id}/resume` keeps the stream's unless it has `max_streams`.
+- It is also checked when a stopped stream continues.
+- If your backend repeats a request after a timeout, send the same random `admission_id` in each attempt, as `StreamApi`
+  does. Lists then omit the spare streams that those attempts leave, once one is used. With `age_ms`, an admission or resume starts when its first attempt did.
+- A player that requests a limited link's manifest again before it has used the playback, as mpv does, gets the same one.
+- The order of starts does not depend on the head-ends' clocks, since all follow the latest one, and every group keeps its
+  reading through a restart of the head-ends.
+
+### Account shards
+
+Each account belongs to one of 4,096 shards, and so do its URLs and streams. A shard has a copy of each stream's record, and the revocations.
+It is stored with the [positions](../docs/design/positions.md) on the nodes of three groups, and a call needs two of them, whatever the size of
+the cluster. In a group of eight, a write needs six nodes, and a read three that have caught up. Running playbacks need no shard, head-end or etcd.
+
+Every start, resume and renewal is in its shard before it is answered. The stream's group copies the position there every 30 s, and within about two
+seconds of a pause, a seek or a stop. The copy after a stop is *final* until the stream's next grant. A list reads the other streams from their groups.
+
+Shards move to an added group, and away from a draining or abandoned one, while they serve. A move needs every group, and all nodes of a
+receiving group of three or four. `groups remove` waits for it.
+
+### Guarantees during faults
+
+A group is *available* to a head-end that reaches a read quorum of it (six nodes of eight) that has
+[caught up](../docs/design/positions.md#restarted-and-replaced-nodes) and, to change one of its streams, its owner. Draining groups do not count in this table.
+
+| While one group is unavailable | Three or more groups | Two groups |
+|---|---|---|
+| Starts, and resumes in other groups | Succeed | Succeed. A key that was first used while the other group was unavailable may get a second stream |
+| Signing and opening a URL | Succeeds | Succeeds |
+| Lists | Have every title. A stream of that group whose copy is not final has `is_stale` | Fail with `unavailable` |
+| Resumes of that group's streams | [Continue on another replica](../docs/design/positions.md#while-a-group-is-unavailable) | Fail with `unavailable` |
+| Revocations | Take effect. They fail with `unavailable` if a covered stream may be active in that group, where it ends within seconds of the group's return | Take effect in the other group, and fail with `unavailable` |
+| `max_streams` | Counts the streams of the available groups, and is checked again when the group returns | The same |
+
+Repeat a revocation until it succeeds. A call that has too few of its shard's groups fails with `unavailable`; it never omits a stream or a revocation.
+`max_streams` revokes nothing unless each stream's owner confirms that it is active. A head-end that cannot reach an owner goes through one of its nodes.
+
+Wiping etcd or restoring a snapshot loses no position or revocation. The calls fail with `unavailable` until the
+head-ends have restored the shard's groups from the nodes.
+
+If two groups are abandoned before the shards have left the first, or all groups are, revocations may be lost. All URLs that were signed before are then
+revoked, and the shards are rebuilt from the remaining groups' positions. Revoked streams stay revoked, because a revocation also marks the stopped ones in their own groups,
+in the background, or when such a group returns. If the head-end that took the revocation has stopped before that, the stream can then be resumed by its id.
+During a rebuild, lists, revocations and admissions with an `idempotency_key` fail with `unavailable`.

@@ -136,3 +136,74 @@ passed, and the independent check still had five refusals of five. Nodes took th
 and stops while one plays from a long buffer. A position now carries the player's own state. The owner learns of it only by polling, so I first made nodes list a
 paused stream for 2 s after its connection had ended. That lost the pause when the owner was stopped for longer. The owner now reads the stream's record before it
 releases such a reservation, and leaves the release to its next round, so that it cannot race with a renewal.
+
+## The rules as built in 0.4
+
+### Admitting a viewer
+
+Any head-end serves these routes, with a `backend` token. The client library wraps them in `StreamApi`.
+
+| Request | Effect |
+|---|---|
+| `POST /v1/streams` | Admits a viewer and returns a grant: stream id, signed ticket and the group's addresses |
+| `POST /v1/streams/{id}/resume` | Returns a grant at the stored [position](../docs/design/positions.md) and evicts the previous viewer |
+| `POST /v1/streams/{id}/renew` | Returns a new grant to the same viewer, named by `resume_epoch` |
+| `GET /v1/streams/{id}` | Returns the account, title, position and state |
+| `DELETE /v1/streams/{id}` | Revokes the stream: evicts its viewer and rejects all later resumes |
+
+```sh
+curl -H "Authorization: Bearer $(stripecast token backend)" "$HEADEND/v1/streams" \
+  -d '{"title": "dune", "account": "customer-17", "idempotency_key": "order-4711", "has_prefix_xor": true}'
+```
+
+- A refusal is a 503 with the code `resource_exhausted`. Its message names the resource that was short: `link`, `disk`,
+  `cpu` or `start_rate`. Every replica of the title has been tried by then, from the least loaded group on, and a crowd has asked for a [partial copy](../docs/design/catalog.md#a-crowd-for-an-unprepared-title). A group with
+  two faulty slots admits nobody, and answers `unavailable`; with half of its nodes down, that begins after about 2 s. If it is over half full, it refuses for 3 s more, until its nodes report the stalled viewers.
+- A refusal's `retry_after_s` is 0.5 to 1.5. With many viewers waiting it grows up to 30, so that a group gets about 100
+  retries a second, or four for each admission.
+- Requests with the same `idempotency_key`, `account`, title and rendition get the same stream and one reservation, on
+  any head-end. A viewer that restarts from such a repeated grant continues at the stored position, and an earlier one renews its
+  ticket. Only a viewer with another link, rendition, audio or adaptivity is evicted. Without a key, a
+  request whose response is lost holds a reservation for 30 s; see [`admission_id`](../docs/accounts.md#limit-concurrent-streams).
+- A resume should carry a `client_id`, a `sequence` and the stream's `viewer_epoch`, as `StreamApi` does. That epoch is 1
+  until the first resume, and `GET` returns it. A repetition then gets the same grant, and a request that is delayed past
+  another resume fails with 409. So does a repetition of a resume, or of a keyed admission with its `admission_id`, after the stream has
+  played and stopped. Without these fields, every request that arrives evicts the current viewer.
+- A renewal should carry a [`stopped_epoch`](../docs/openapi.yaml), as `StreamApi` does, or a delayed one can restart a stopped stream.
+- A ticket is valid for 12 hours. The viewer library renews it after 6 hours, within 8 s of another key's activation, and
+  whenever nodes reject it, as after its reservation has lapsed.
+- `StreamApi` repeats a resume on the next head-end if it has no response after 2 s, and accepts either response.
+- A stream id is no secret. The backend must check that a stream belongs to the customer who asks to resume or renew it.
+
+### Reservations
+
+| Event | The reservation |
+|---|---|
+| Seek, resume, renewal | Stays, so none of these is refused |
+| Close, end of the title, revocation | Ends within about 0.15 s |
+| No node has a connection of the viewer | Ends after `reconnect_grace_s`. Time without an owner or a read quorum does not count |
+| Pause | Ends after `max_pause_s`. A paused player keeps it even if its gateway dies |
+| The replica gains mirror layers | Is repriced within a second for a loader or a gateway, and when a library viewer reports that it uses them |
+| The group's owner changes | Is recovered from the nodes before the new owner admits anyone |
+
+An adaptive stream loses a rendition only for lack of capacity, or if that rendition's group has been down for 3 s. It
+waits for a change of owner, and is refused as a whole for the start rate.
+
+All of a stream's tracks or renditions are in one group. A viewer keeps its tracks while others are added or removed, and a resume gets the current ones.
+If a track that it plays was removed and its reservation has ended, its renewal gets 404, and a resume continues at its position.
+
+A stream whose reservation has ended keeps its position. Its next resume or renewal is a new admission, on any replica.
+
+Admission writes nothing to etcd. The owner returns a ticket once a write quorum has the stream's record on disk. Nodes
+reject the writes of a deposed owner, which therefore issues no ticket.
+
+The streams behind a CDN share [one reservation](../docs/cdn.md#capacity) in each group.
+
+A gateway also counts [its own resources](../docs/players.md#capacity) before it asks a head-end for a stream. While a player without reports
+waits to [return](../docs/players.md#positions-and-reservations) to a full group, that group admits no new viewer.
+
+### Seek rate
+
+Each node reserves a burst of 16 s of media for a stream's seeks, as much again for the playback after them, and then two units of each stripe
+in real time. Further units get its spare capacity. So do the first 2 s of each seek beyond a burst of five and then one in 4 s. A viewer that keeps
+seeking on a busy node waits longer for its first frames, but is never refused.

@@ -75,3 +75,62 @@ values; for H.264, the gateway parses the sequence parameter set itself.
 
 One HLS audio group for each codec is what RFC 8216 intends, but only if each codec has the same members. An unflagged AAC
 commentary beside an AC-3 main track would otherwise hide one of the two, so the names must match too.
+
+## The rules as built in 0.4
+
+### Discontinuities
+
+All tracks and renditions of a title share one timeline, so video, audio and cues stay synchronized however many parts it has.
+
+| Source | Where a part starts |
+|---|---|
+| An HLS discontinuity, or timestamps that go back in any file, or that all tracks skip by over 10 s in MPEG-TS (in a package, by more than its declared duration) or by over 10 min in MPEG-PS | All tracks get one offset, the smallest at which none overlaps its earlier frames. No frame is dropped; a picture stays a little longer if the audio outlasts it. `EXTINF` does not matter |
+| A DASH period | At its start time, less its `presentationTimeOffset`. Frames and cues outside the period are left out. A track continues with the one of the same language, roles, format and id |
+| Several files with `--title` | Their first pictures coincide |
+
+If only one track goes back, by up to 10 s, it keeps its timestamps, and its overlapping frames get no duration. In MPEG-TS, up to
+four consecutive timestamps that contradict their neighbors are ignored.
+
+A cut inside a GOP, by a period or by an MP4 edit list, hides frames that later ones need. Ingest keeps those, presents them within a
+few milliseconds before the cut, and warns. With open GOPs, they include the source's previous GOP. At the film's end, one of them can be the last picture.
+WebVTT segments without `X-TIMESTAMP-MAP` count from MPEG-TS time 0, or from 1.4 s if the video starts there, as FFmpeg's
+does. If that would put cues before the video, they count from its first frame.
+
+### AAC that changes its format
+
+Players fix the format of a track at its start, while AAC in a broadcast or between advertisements can change it. They get one
+track in the format that lasts longest.
+
+| The rest differs in | Result |
+|---|---|
+| Only HE-AAC's extensions | The track declares them throughout, without loss |
+| Only its channels, among mono, stereo, 3.0, 5.0 and 5.1, but not HE-AAC v2 | Silent channels complete the track to 5.1, without loss |
+| Its sample rate, profile or any other layout | Those frames are encoded again at 96 kbit/s for each channel, with a warning |
+
+New frames are AAC-LC. In an HE-AAC track they lack the upper octave, and in version 2 they are mono. So if they would be over 5% of such
+a track, all of it becomes AAC-LC at the full rate instead, except in an MPEG-TS file of over 5 minutes.
+
+If the longest format has a custom layout (a program configuration element, as for dual mono), the track becomes stereo, 5.1
+or 7.1. MPEG-TS stays unchanged, because its media description holds the new frames. It holds 8 MiB of them, so over about 6 minutes
+of stereo get a lower bitrate. Over 17 minutes would get less than a third, and are not encoded: ingest warns that HLS and DASH play only the
+longest format correctly. Encode such a file's audio in one format.
+
+### Refused files
+
+Ingest refuses the following files. Its error names the cause, and it saves no title.
+
+| Cause | Detected by |
+|---|---|
+| Empty, not a video format, no video stream, or video or only audio that MP4 cannot hold (Theora, planar uncompressed video, WMA) | The header |
+| Truncated MP4 | Box sizes, the sample index, `sidx` and `mehd` |
+| Truncated Matroska, AVI or ASF | Element, chunk and object sizes |
+| Truncated or corrupt MPEG-TS | A partial packet, a missing sync byte, PES lengths, and decoding a last frame that has no padding |
+| Truncated MPEG-PS or raw video | Decoding the last video frame, and the length of the last audio frame |
+| A track other than H.264, HEVC and AAC whose configuration changes in the container | Its packets |
+| MPEG-TS whose video changes its codec | Its program maps |
+| MP4, Matroska or AVI files joined with `cat` | The second header |
+| Other truncation | An incomplete packet, or packets that end over 2 s before the declared duration |
+| A range of zeros or other bytes in place of frames, as in an incomplete download | The elements of Matroska, AVI, FLV, MXF, ASF and MPEG-PS, and the frames themselves |
+| A truncated segment of a package | Its last packet or box, and a gap before the next segment that the manifest or the continuity counters do not explain |
+| Encrypted or scrambled Matroska, WebM, MPEG-TS (also with SAMPLE-AES), MPEG-PS, FLV, MXF or ASF, or an encrypted MP4 that is not fragmented | Its headers and packets |
+| Encrypted MP4 with fragments that lack their initialization vectors, as from FFmpeg 5.1 | Each fragment's `senc` or `saio` box |

@@ -75,3 +75,44 @@ stream's retry now uses its playback budget when that bucket is empty. In three 
 Retransmissions are not paced, and a unit that fits in a socket uses the pacer's time although its path is dead. When many viewers of a full group are congested, the others therefore
 keep only a few tenths of a second of slack, and may stall. `intermittent_congestion_and_partition.json` shows it in some runs. Putting all units of congested viewers behind the others' should remove that. It was not built, because a viewer with a
 modest downlink looks the same to a node, and would lose its guarantee in a seek burst. A group of three has too few slots to tell scattered exclusions from two consecutive faults.
+
+## The rules as built in 0.4
+
+### Congested paths to viewers
+
+**Pace by delivered bytes.** A node asks its kernel what each busy connection has delivered, every 50 ms. A connection may hold only
+what it delivers in 150 ms and two round trips, and its retransmissions count against the link. If many viewers' connections are late, the node
+sends probes to its peers. Only if those are late too is its own link slow; it then slows down in growing steps to just below the delivered rate, and tries a higher one
+about once a second, in steps of at most 3% of the link, until connections are late again. Once the link delivers a quarter more than that, its rate doubles every 150 ms. This works with any queue discipline. A bottleneck that the traffic between nodes does not cross counts as the viewers' congestion.
+
+**Charge lost time to its stream.** While a connection retransmits or delivers too little, its units' deadlines move back by that time, so they
+cannot overtake other viewers' units when the path recovers. And while many connections are late, each transfer starts at its title's rate and speeds up
+only as bytes arrive. What waits in a socket is beyond the pacer's control, and would overflow the node's own link at that moment.
+
+**Enforce reservations.** Work that admission reserved runs in deadline order, and nothing else may take its last 1.5 s of slack.
+
+| Work | Gets |
+|---|---|
+| Units of playing streams, and reconstructions for a slot that was faulty in the last 20 s | Its deadline |
+| Starts and seeks, and the chains for a slot that serves other viewers well | The slack above 1.5 s |
+| Units of stalled streams | The rest of that slack, oldest admission first; only spare capacity while the node or most slots are short of capacity |
+| Prefetching, the chains for a reachable slot while most slots are slow (until their last second), and whatever exceeds the [reserved rate](admission.md#seek-rate) | The remaining capacity, in turns |
+| Uploads, on the inbound link | 85% of the link less what the node sends to streams, and at least 20%; no limit while streams take under 3% |
+
+A priority changes in place, on every hop of a chain. A connection that has delivered nothing for 1 s causes no reads or reconstructions until it
+moves again.
+
+### Shortfalls
+
+Links, disks or CPUs can fall below what was admitted. Deadline order alone would then make every unit late, so nodes **shed load in one order**.
+Each measures the rate at which it serves waiting work (`stripecast_capacity_share`), computes the latest admission time up to which it can
+meet all deadlines with a margin that grows from 0.5 to 2 s, and sends that with its heartbeats. If several nodes are late, or one while `reserved_faults` slots are suspected, all of them defer
+the streams that were admitted after the earliest such time. Those viewers are told to wait instead of failing over, and the others play on.
+A burst that slack can absorb sheds nothing.
+
+The group admits no one meanwhile, or while a viewer that it has shed is still stalled. A shortfall can be measured only while work is waiting, so for
+30 s afterwards admissions add at most 2% of the group's rate each second. If the capacity is still short, the nodes notice that again before a stream loses its slack.
+For 60 s after a group has shed streams, starts and moves try a title's other groups first.
+
+More viewers stall at some time than do not fit on average, because a film's bitrate varies. With a node dead and the links at 60% for 30 s,
+about 40% of a full group's viewers do not fit, and 43% stall. Once the capacity has returned, the nodes need 2 s to measure it, and the last stalled viewers continue about 1.5 s later.

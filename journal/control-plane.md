@@ -71,3 +71,22 @@ node. The smaller sizes had 8 of its cores, beside other work. [The plot](images
   took 5.8, 5.9 and 5.4% of a core before, and 4.6, 4.4 and 4.5% after.
 - At 1,000 nodes the runner started events up to 5 s late. Each second it read every process's counters and scraped 250
   nodes, from threads that share one interpreter lock. Both rates are now bounded. The row above predates that.
+
+## The rules as built in 0.4
+
+### Head-ends
+
+Each group has one owner, and the live head-ends share the groups evenly. Twice a second, a head-end reads what has
+changed in etcd, writes a heartbeat there, polls the nodes of its groups, and fetches the other groups' reports from
+their owners. It takes a group by compare-and-swap, which starts a new *term*. An owner's writes to etcd are conditional
+on its term, and nodes reject its new tickets once they know a later one, so a paused owner does no harm when it wakes.
+
+Heartbeats age only while the observer can read and write etcd, so an outage of etcd deposes no one; the status then lists a
+head-end as `down` if it does not answer. A head-end that starts during one answers 503 until etcd is back.
+
+### Losing etcd
+
+Start an empty etcd at the same endpoints. The head-ends enable its authentication again, the nodes register again, and
+each group is restored from the latest configuration on a majority of its nodes, with its drain flag and maintenance
+periods, under a higher version and term. The catalog is then restored from the nodes. It includes preparations, a running rebalance and the retired nodes.
+A group without a running majority counts as `unavailable` in `stripecast status` and the metrics until then.

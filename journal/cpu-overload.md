@@ -55,3 +55,20 @@ With 13,000 refused viewers retrying every second, a head-end left requests unan
 
 The calibration is taken once, so it depends on the host's load at that moment. With 48 nodes started while a linter kept all 32 cores busy, `titles prepare`
 found room for 11,632 of 12,000 viewers. Without the linter, they all fitted.
+
+## The rules as built in 0.4
+
+### CPU time
+
+CPU time is reserved like links and disks, up to 80%, and needs no setting. `cpu_mbit` in `stripecast status --json` is the rate
+at which a group's weakest node would run out of it, and `limiting_resource` names the tightest of the three.
+
+- At its start, and then at intervals that grow from 5 s to 10 min, a node times the work for one byte, one message and one connection, and keeps the lowest costs. It reads its CPU affinity and cgroup quota twice a
+  second, and nodes that share cores or a quota divide them.
+- The measured cost gradually replaces that calibration, and fully from 50% utilization on. The limit is whichever fills first: the cores, or
+  the busiest thread, including its wait for a core. Other processes count as far as they make the node wait,
+  unless they are niced.
+- A start's handshakes and first units cost as much as 10 to 20 s of playback. Starts may take 70% of the idle CPU time,
+  which is about 80 a second for each idle core of the group. Further viewers are refused with `cpu`.
+- Resumes count as starts, and assume that at least half of the CPU time is idle. None is refused. Beyond a burst of 1.5 s, a resume's ticket
+  tells the viewer library to wait for its turn before it connects, for up to 15 s. A gateway opens no connection for a playback, and does not wait.

@@ -89,3 +89,54 @@ from the viewers of that title, which would have let other titles take it. Givin
 
 A group that was full before the copy began frees the share only as its streams end. No copy is written to a degraded group, because
 a replica is published only with all of its pieces.
+
+## The rules as built in 0.4
+
+### Replicas and mirrors for popular titles
+
+The cluster adds copies and mirror layers of popular titles by itself. The head-end that owns the lowest group collects
+the admitted and refused bitrates about twice a second: those of each group's hottest titles, and of 2,000 others in turn. It
+extrapolates the total by 30 s. It adds nothing while it expects every group to stay below 60% of its capacity. Above
+that, it takes three kinds of action within the storage budget, `max_storage_overhead`:
+
+- **Copies.** While the expected load is uneven, the title with the most demand per byte is copied from the busiest group
+  to the idlest one. A group whose [forecast](../docs/design/admission.md#capacity) refuses viewers counts as full.
+- **Mirror layers.** A layer costs one more parity per stripe and lowers what [admission](../docs/design/admission.md#capacity) reserves. The layers
+  that save the most traffic per byte are built first. Each track has its own. The demand of loaders and gateways also counts for the audio tracks, and
+  by at least a tenth for each lower rendition, because a full group admits its further viewers with those.
+- **Reclaiming.** When the budget is exceeded, or blocks an addition that is worth four times as much, the least valuable
+  additions are withdrawn. Their files stay until no reservation depends on them.
+
+Titles come first on the disks. In a group with less than 25% free, additions without viewers are withdrawn. The last 3% take only a
+preparation's, and below 2% the least valuable ones are withdrawn even if they have viewers.
+
+Two additions may exceed the budget, as long as the disks have space. One is a copy that prevents refusals while another
+group has room. The other is a layer for a title that makes most of a group's load and whose viewers are refused before
+the group is full. For each such title, the excess is at most one copy with all layers in each group, which matters
+only in a small library. It is reclaimed as the demand is forgotten, which takes up to about 20 minutes.
+
+Copies and layers use only idle link and disk capacity. Each complete copy feeds one new one, and each new one forwards the title to two more while it arrives.
+A group with one faulty slot can receive copies and layers too. Its rebuild completes them,
+and until then no other replica is erased in favor of such a copy.
+
+While a title's viewers are refused, its copies come before its layers. The budget and the delays are in the [`[catalog]` table](../docs/configuration.md#head-end).
+
+### Prepare a premiere
+
+Tell the cluster how many viewers you expect, and release the title when they have gone:
+
+```sh
+stripecast titles prepare dune --viewers 20000    # returns when the copies and layers are complete
+stripecast titles --prepared
+stripecast titles release dune                    # afterwards
+```
+
+The cluster adds the copies and layers with the most viewers per byte until the audience fits, whatever the storage budget, and
+reclaims none of them until the release. If the audience does not fit, it builds all that helps, and the command exits 1 with
+the number that does. A copy or layer for which one disk is too full is tried again only by the next `prepare`. The API is `PUT`, `GET` and `DELETE` on `/v1/titles/{name}/preparation`.
+
+The estimate assumes a failed node in every group, the highest rendition at one standard deviation above its mean bitrate, and
+85% of each group's capacity less what other titles use at that moment. It is repeated as that load changes, so more may be added later.
+A preparation reserves no capacity, and [admission](../docs/design/admission.md) still decides each start. It continues through a replacement of the
+title and ends with its deletion. The title's markers keep it through a loss of etcd, so both commands fail with `unavailable` unless
+a group with the title stores them.

@@ -69,3 +69,24 @@ needlessly. Packets are reordered, probably because several cores deliver those 
 
 The shorter batches were not kept. In another run with them, beside compilers, the links carried only about 19 Gbit/s and one viewer stalled. The bound of 0.5 s on waits is still missed:
 a viewer's connection has the same small window, so a unit of 4 MB needs about 0.27 s.
+
+## The rules as built in 0.4
+
+### Threads and encryption
+
+The loop makes every decision. The work for each byte is behind `Transport` and `Disk`, and moves to other threads without a setting:
+
+| Work | Runs on |
+|---|---|
+| Reading a cached piece and its checksum; encrypting and sending 96 KiB or more | The loop while it is idle for half of its time, otherwise up to six I/O threads |
+| TLS handshakes | The loop under the same condition, otherwise up to two threads of their own |
+| Reads from the device, writes, syncs and hashing | Worker threads |
+| Receiving, decrypting, XOR and short messages | The loop |
+
+OpenSSL runs each handshake. With TLS 1.3 and AES-128-GCM, which Stripecast prefers, `TlsRecordConnection` then takes over the
+records, as kernel TLS would. It encrypts from the verified buffer into one that stays in the cache, and decrypts into the
+receiver's own buffer. Its cipher, from `libipsec-mb`, uses VAES where the processor has it, at four times the rate of
+OpenSSL 3.0. OpenSSL keeps the records of other cipher suites, of TLS 1.2, with `max_fragment_length`, and on processors without AES instructions.
+
+A loop with 128 or more sockets polls those whose messages are at least 0.7 s apart, such as a viewer's, only every 19 ms. That adds up to 19 ms
+to a seek, and up to three times that to a request at a gateway. Connections that are new or busy are not delayed.

@@ -85,3 +85,33 @@ The changed workload also lost a title, in seed 2. A publication reached etcd ju
 marker. An operator then replaced two nodes of the group in turn. The owner left the unconfirmed marker out of its listing, and both rebuilds
 counted as complete without that replica. The publication was acknowledged 20 s later. A listing now says that it withholds a marker, and the slot stays
 unrebuilt, which keeps its former holder and blocks a second replacement. Failing the listing instead would have stopped the rebuild of all other titles.
+
+## The rules as built in 0.4
+
+### After a loss of etcd
+
+You can [wipe etcd or restore any snapshot of it](../docs/runbooks.md#restore-etcd) at any time. That undoes no acknowledged
+ingest, track change, replacement, deletion, preparation, drain, group removal or retirement of a node, and needs no command.
+
+Every node stores a *stamp* of the newest catalog that it has seen, which also lists all groups. A head-end that finds
+a stamp which etcd lacks discards the catalog, and restores it from the nodes' markers with the same ids, versions and
+replicas. This needs all nodes but one of each group. Ingests in progress start again, a rebalance continues, and groups keep their owners.
+
+While nodes are unreachable, the head-ends refuse the requests whose order they could not guarantee.
+
+| Condition | What works | What fails with `unavailable`, which clients retry |
+|---|---|---|
+| A group has not been read since the loss | Playing and exporting the titles of the other groups | Listings, unknown titles, and every change; nothing is erased |
+| No majority of the nodes of the five lowest groups answers | The same, and listings; saving new names if half of those nodes answer | Replacement, track changes, deletion, preparation, `groups rebalance`, `nodes retire`, and `groups drain` or `nodes maintenance` in a group without a majority; erasure and new mirror layers wait |
+| The same since the head-end started, or since a gap | Playing and exporting the titles of the groups that answer | Listings, unknown titles, and every change |
+| Only the half with slot 0 has answered since the head-end started, or since a gap | Everything else; `titles --damaged` says that it may be incomplete | Other listings, and unknown titles |
+| Three nodes of some group (two in a group of three) have not answered since the head-end started | Everything else | Saving a name that was never used |
+| No majority of some group answers | Everything else | Adding and removing groups |
+
+If exactly half of those nodes answer, the half with slot 0 of the lowest group counts as the majority. A head-end that
+starts cannot tell whether etcd was restored, so it needs those answers once. Listings and lookups need them again after a *gap*: over 0.8 s
+between two of its reads of etcd, in which etcd could have gained and lost a change. `titles --damaged` and `catalog summary` still answer after a gap, and admissions continue.
+A group that will never return must be [abandoned](../docs/runbooks.md#abandon-a-lost-group).
+
+No group serves a version whose replacement or deletion was acknowledged, unless it was abandoned. If an
+earlier release saved two titles under one name, one of them is restored with its title id as its name.

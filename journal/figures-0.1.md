@@ -96,7 +96,7 @@ per-connection work ([details](cpu-per-viewer.md)).
 ![CPU, memory and control traffic at 8, 48, 240 and 1,000 nodes](images/scaling.svg)
 
 From 8 to 1,000 nodes, a node with 160 low-bitrate viewers uses 1.8 to 2.1% of a core, 17 MiB and 200 kbit/s of control traffic
-([method](../docs/scenarios.md#cost-against-cluster-size)). Each of five head-ends goes from 1 to 22% of a core.
+([method](../tools/scenario/README.md#cost-against-cluster-size)). Each of five head-ends goes from 1 to 22% of a core.
 
 ## Other operations
 
@@ -128,7 +128,7 @@ thread, so with TLS keep `link_mbit` at or below about 3,000, and share a faster
 
 The machines were virtual, with tunnelled links at an MTU of 60,000 and processors that differ by up to a factor of two.
 The daemons were started directly as root, not by systemd. Every connection used TLS, viewers played 4 Mbit/s on average, and
-the [checker](../docs/scenarios.md#load-on-a-deployed-cluster) judged their histories. These results predate the [last changes to failover](last-resort.md);
+the [checker](../tools/scenario/README.md#load-on-a-deployed-cluster) judged their histories. These results predate the [last changes to failover](last-resort.md);
 [the journal](real-machines.md) has every run, with the failures that led to fixes.
 
 | Measured on real machines | Result |

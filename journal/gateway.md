@@ -119,3 +119,41 @@ hls.js and dash.js. No Apple player or conformance validator was available.
 36 files were also played to their end in Chromium with both libraries, and 61 of the 72 plays were flawless. One fault
 was ours: the page never started a capture whose first keyframe came after 1 s. Two plays skipped a gap in the source's
 audio, one lacked AC-3, and the others are the limits in docs/players.md.
+
+## The rules as built in 0.4
+
+### Download rate
+
+The gateway guarantees a download at the speed of playback, plus 6 s of media and two more segments after each start or
+seek; while many players start or seek at once, those arrive at no less than three times that speed. Whatever a player asks beyond that, for a long buffer, 2x speed or repeated seeks, gets the spare capacity of the
+nodes and of the gateway's link at once. So does a player that reads more positions at once than it has reserved.
+Playbacks share that capacity equally. A request that finds none waits for the
+guaranteed rate, for up to 25 s. A player may stop reading a response for 12 h. An aborted request is dropped, and the next seek then waits 150 ms, so that dragging
+the seek bar costs the nodes almost nothing.
+
+### Adaptive bitrate
+
+A playback reserves the highest rendition for which there is capacity, and its playlists list that one and all lower ones.
+A change among them, or of a track, needs no head-end and is never refused. All of them are in one group. For a title
+that 0.3.0 has split among groups, a playback lists only those of its own group until the title is reunited.
+
+Give all encodes the same keyframe times and identical audio, so that one rendition can supply both video and audio.
+Otherwise a playback also reserves the lowest rendition for its audio, or the second highest if the lowest lacks a track.
+Until a gateway has compared the tracks of a title, it assumes that their audio differs.
+
+### Capacity
+
+A playback reserves its mean bitrate at the gateway that got its latest request, or 2% of that if it [fetches from the nodes](../docs/loader.md). A gateway
+refuses new playbacks at 85% of its scarcest resource, and those from other gateways at 87%. `GET /v1/status` names that resource, and a refusal's message ends with it, as in `(resource=gateway_link)`.
+
+| Resource | Its limit |
+|---|---|
+| `link` | `link_mbit` |
+| `cpu` | The bitrate at which 85% of the cores that it can get, up to `worker_threads`, would be busy if a quarter of the playbacks sought at once. The gateway measures its cost for each byte, and its share of cache misses |
+| `memory` | The bitrate of which `cache_mib` holds 2.5 s |
+| `descriptors` | Four for each playback, or two if it fetches from the nodes, within `RLIMIT_NOFILE`, which the gateway raises to the hard limit, and 16,384 for each worker thread |
+
+Several gateways together admit only what fits without the largest of them. While a listed gateway is down, that reserve counts as in use, so
+[retire](../docs/monitoring.md) one that will not return. `stripecast size` computes how many you need, and [configuration](../docs/configuration.md#gateway) lists all keys.
+
+To load gateways with HLS players, run a [scenario](../docs/scenarios.md) with `viewers.players`.

@@ -88,3 +88,53 @@ Traces showed five more faults. Their fixes were measured only together with the
 - `congested_viewers.json` kept 0.27 and 0.36 s of slack against its bound of 0.6 s (0.64 and 1.01 s simulated). Without hedged requests against answering senders, the
   simulated slack was 0.94 and 0.96 s, but the table shows that a slow disk needs them.
 - With simulated queues on 8 Mbit/s downlinks and round trips of up to 100 ms, a connection carried only about 6 Mbit/s, and 23 of 105 viewers stalled.
+
+## The rules as built in 0.4
+
+### Failover in the viewer
+
+The viewer decides who sends each of its units. Continuity holds on every downlink that carries the title's largest unit in real
+time, and 1.25 times its mean rate.
+
+**Predict, then ask.** The viewer knows the next units' lengths and measures its downlink, so it can predict when each unit will be
+complete. It does nothing while that leaves the 1.5 s of slack that nodes protect. When a unit is about to have less, or its sender
+has been silent for 0.75 s, the viewer probes the sender and measures what arrives in the next 0.25 s plus a round trip.
+
+**Hedge one unit, and lose no byte.** If the sender will be late, the viewer sends a *hedged request* for the rest of the unit to its
+other source: a reconstruction, or the slot that stores it. A sender that answers the probe is only busy, and may use the slack down to
+1.2 s. Both senders continue until one delivers, and the schedule then fences the other. The connection stays open, so a false alarm
+costs one reconstruction. Only a slow downlink replaces it, as at a seek, because the data in its socket buffers would delay the unit.
+For the same reason, a viewer postpones the release of the next unit until a late one is almost complete. A sender's later units do not
+count as progress, and a unit is hedged again if its only remaining sender delivers nothing. A start that has waited 3 s for a single sender
+at less than real time is hedged once, since only a second sender can tell a slow node from a slow downlink.
+
+**Bypass a second slow node.** With two parities, a reconstruction can do without one more slot. A hedged request avoids a faulty slot, or else one that was late
+in the last 30 s. A late reconstruction is hedged through the stripe's other parity slot. The viewer cannot see which hop of a chain is slow, so from 1.5 s before the deadline
+the sender asks the hops, and starts a second chain without the one that waits for its disk or link, or else one that another awaits and that has not answered within 0.3 s. It does that for loaders and gateways too, unless its group is late.
+
+**Allow for slow starts.** Where a handshake takes over 200 ms, the viewer measures only the second half of a transfer, requests a unit earlier
+if its connection is new, and does not hedge a sender whose delay a slow start or the repair of a loss explains. It postpones each release that would share the path's queue with an
+earlier unit. From a round trip of 100 ms on, a node sends to a downlink below 2.5 times the sufficient rate at 1.1 times the rate measured on a unit of at least half the length, because each
+overflow of that queue would idle it for a round trip and waste the node's link. From 20 ms on, all nodes do so once one of the viewer's connections has lost over 5% of its bytes.
+
+**Start long units early.** A unit of over 2 s fits in the buffer as little as 3 s before its deadline. On a downlink that needs most of that time, its transfer
+begins early enough to end 2 s before the deadline. Until the unit fits, its sender sends only what the measured downlink carries.
+
+**Add no work that cannot help.** The viewer sends no hedged request if its downlink explains the delay, if more nodes are
+unresponsive than the parities cover, which points to the viewer's own path, or if the sender reports that its whole group is late. A stream that the group
+has deferred only waits, and asks again when the deferral ends. Retries and reconnections back off to 2 s, with jitter.
+
+**Exclude a slot only on firm evidence.** All units of an excluded slot are reconstructed. A viewer excludes as many slots as its group has
+parities, each one that most nodes suspect, whose connection has failed, or that has ignored a probe for 4 s. The slot returns
+after a hold-down of 10 s, which doubles with each further failure up to 160 s, or at once if another slot fails. A unit that fails its
+checksum or its reconstruction is requested from its other source, without an exclusion.
+
+**Start when a failover would be survived.** The first frame is shown once each unit of the first 6 s would meet its deadline despite
+one failover, or when the buffer is full. A fast viewer needs one unit, or two if its first has under 750 kB. A slow one requests the units one after another, and usually
+starts during the second. A short unit may have fitted in a shaper's burst, so below 750 kB the first measurement predicts nothing, and a later one only units of up to
+twice its length; a longer one is assumed to arrive in real time. Since a burst can have any length, the rest of the first buffer is always requested one unit at a time, and
+is not hedged while it arrives in real time and before its deadline. A wait for the first byte, a sender's backlog, or a sender that has not answered yet counts as a delay of the following units. Playback continues
+after a stall by the same rule.
+
+With more faulty slots than parities, a stream that cannot [move](../docs/design/failure-handling.md#streams-that-move) stalls at the first unit that it cannot get, and continues from that unit when one slot is back. Every
+stalled stream needs a unit over that node's link, which at full load takes up to 12 s, because the streams that still play keep 1.5 s of slack. A unit is released 4 s before its deadline, so a stall can begin up to 4 s after the faults.

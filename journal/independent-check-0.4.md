@@ -1,6 +1,6 @@
 # Independent check of 0.4
 
-A model-run reviewer who had written none of the code listed the new promises, extended the [history recorder](../docs/testing.md#the-history-recorder), and ran it on 16 cores of a
+A model-run reviewer who had written none of the code listed the new promises, extended the [history recorder](../tests/README.md#the-history-recorder), and ran it on 16 cores of a
 32-core host whose load average was 90 to 150. The reviewer wrote the fixes below, which have had no second reader. Its review of changed tests is in [changed-tests-0.4.md](changed-tests-0.4.md#fourth-review).
 
 ## What 0.4 promises, and what checks it

@@ -67,3 +67,20 @@ My one run at 125 groups, with `--sampled-share 0.003 --early-s 3` and before fe
 - Bitrates on a partial copy count at the mean, and a feed is granted against the source's mean load, not its forecast of peaks.
 - If a source is lost, its partial copies read from another one whether or not that has capacity.
 - A request that a partial copy then admits still counts in the refusing group's `recent_refusals`.
+
+## The rules as built in 0.4
+
+### A crowd for an unprepared title
+
+When every group with a title refuses a viewer of its crowd, the admission starts a *partial copy* in the idlest other group below 75% of its capacity, and
+admits the viewer there. That request takes some hundred milliseconds longer. Like any copy that prevents refusals, it may exceed the storage budget.
+
+- The copy fills in playback order. A node that lacks a unit or a parity reads it through from a complete copy, the *source*, by the viewer's deadline. So seeks and
+  failover work as in any group, with a faulty node in both groups, and without a head-end or etcd.
+- The source's group reserves a *feed* for those reads, of at most half of its free capacity. The copy admits viewers while their bitrates, times the share of
+  stripes that it lacks, fit in the feed. That covers a seek of every viewer to a random position. A feed that is used up grows in the same way.
+- The source is not erased until the copy is complete. If the title is replaced or deleted meanwhile, both stay until the copy's last viewer has left.
+- A partial copy is not listed, and counts neither toward `--replicas` nor against damage. If the source's group is lost, it reads from another complete copy; without one, its viewers stall at the first missing unit.
+
+A group that is already full when the crowd arrives has no feed to give. Its copy then gets only the capacity that ending streams release, and viewers are refused
+meanwhile. If you expect a crowd, prepare the title in advance.

@@ -14,3 +14,14 @@ What failed:
 
 - Applying the quality at dash.js's `streamInitialized` played the first segment in the wrong one. It is now set from the parsed manifest.
 - Following the browser's subtitle menu switched DASH subtitles off: dash.js names a text track after its adaptation set's id, and the manifest had none.
+
+## The rules as built in 0.4
+
+### The web page
+
+The page lists the titles in natural order, 200 at a time. Its filter has the head-end search for words in any order, without case and accents. The browser remembers each
+title's stream and its audio, subtitle and quality choices. A click replaces the current title only once the new one is admitted.
+Of several tabs with one title, the one that started it last keeps the position, and the others stop.
+
+After an outage or a refusal, the page shows a message and continues by itself. It waits for the viewer only if the title is
+deleted, the link has expired, the browser cannot decode the title, or the stream was revoked or resumed elsewhere.

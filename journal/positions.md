@@ -96,3 +96,85 @@ record for the commit. An attachment now holds its record, which a report change
 
 A soak of 0.2 found the nodes' disk use growing by 3.8 MiB, against a bound of 1. Each report had logged its stream's whole record.
 Format 3 logs only the fields of the report, a fifth of the bytes, and its log files are less than half as large.
+
+## The rules as built in 0.4
+
+### Restarted and replaced nodes
+
+A node cannot know whether its disk is current, so after every start it copies its peers' records. It counts toward a read
+quorum once it has copied from all peers but `parity_count`: the seven disks of a group of eight still have every position if two
+of them are old. A node with an empty disk, or one that 0.2.0 wrote last, needs six peers that have caught up, or else all
+seven. It serves viewers once it has copied five peers, or six to an empty disk.
+
+| Disk | What is copied |
+|---|---|
+| Intact or stale | Records that changed since the disk was last known to be current, with 30 minutes of margin for clock skew. Everything, if the disk has missed the import of a removed group's records in that time |
+| Empty, from another slot, or with a corrupt or missing archive file | Everything, at 2% of its link for each peer. The slot's former holders are copied too while they run. The slot does not count as rebuilt until then |
+
+If four or more slots have new holders that have not caught up, or all slots of a group of three or four, the former holders may have the only
+copies of a record. The new ones then wait for them, and the group answers no read.
+
+A node notices that its log was restored from a backup of its files: by their inode numbers and birth times, or by a change
+after its last commit. A moved data directory, `chown` and `chmod` have the same effect, once. It also notices if a peer has seen a later
+commit of its log, as after a revert to a snapshot of its volume; peers learn of a commit within 0.2 s. Such a node needs every peer, or
+five current ones in a group of eight. If three or more were restored beside a dead node, idle streams therefore get `unavailable`
+until that node returns, and so do URLs unless other groups answer for their shards.
+
+The dead node's disk may then have the only copy of a position or revocation, so neither a spare nor an empty disk takes its slot. That
+applies while a restored node has not caught up, and the restored and faulty nodes together are a write quorum: four, or all nodes but one
+in a group of three or four. The titles have no redundancy meanwhile; see the [runbook](../docs/runbooks.md#restore-data-directories).
+
+#### Groups of three and four
+
+Such a group has no node for a spare copy, so its owner keeps one, a *hint*. Nodes send it each record that changes, and
+fetch those that they lack, twice a second and as part of every catch-up. The owner writes a hint to etcd unless every node
+has sent it, drops it when all nodes are up and have it, and keeps at most 100,000 for a group. A seek, an admission, a resume and a
+revocation wait up to 0.25 s for that, unless the owner or etcd is known to be down. A periodic report reaches etcd within 1.5 s,
+for up to 1,000 reports a second in each group.
+
+etcd also has a counter that each node raises on its disk every second or two. A node whose disk matches it catches up from all
+peers but one, so the group resumes every stream after a power loss that leaves one node dead.
+
+A node needs every peer if its disk is old, if etcd has lost the counter, if a write quorum ran on for over a second after it stopped, or if
+it had run for 2 s without the owner or etcd when it stopped. After a start, a write without them suffices. While one peer is
+dead, the group then admits new viewers and resumes the streams that have played since the
+restart. Other resumes and [account lists](../docs/accounts.md#guarantees-during-faults) fail with `unavailable` until that node
+returns or a spare replaces it. A group of four still answers for URLs and stores revocations; a group of three does not.
+
+### An owner's failure without etcd
+
+Only a group's owner admits and resumes its streams, and a new owner needs etcd. If the owner fails while etcd is down,
+another head-end *claims* the group from its nodes after 4 to 7 s, and serves its streams until the owner or etcd returns.
+A read quorum stores the claim on disk and rejects the previous holder from then on. A claimant changes no title or
+assignment, and `status` does not show its admissions.
+
+A head-end can claim no group if it has started during the outage, or has missed the last change of the catalog or the group, and it does not serve
+a group whose removal may have reached etcd. Admissions and resumes then fail with `unavailable` until etcd is back. Playback and
+seeks continue, and that time does not count toward the 30 s for which a reservation is kept.
+
+### Streams that change group
+
+A stream id names its home group, unless it has an `idempotency_key`; its [account shard](../docs/accounts.md#account-shards) always names its present group. If a resume needs a new reservation and gets it in another group, the record moves
+there and the home group keeps a pointer. A resume of a replaced title continues in the new version at the same media
+time, unless the stream still has its reservation on the old one. If the new version lacks the stream's rendition, it
+continues in the highest, and if it is shorter than the position, at its end.
+
+A film that is saved under the name of a deleted one inherits no positions: those streams get 404.
+
+Removing a drained group first copies its records to the nearest lower group, or else the lowest, which then answers for
+its stream ids. A group of three or four needs all its nodes for that. Resumes of those streams wait during the final, incremental pass. If the owner loses etcd then, they wait until it
+knows whether the group was removed. Draining groups are removed in ascending order.
+
+### Memory and disk use
+
+A node keeps the records of active streams in memory. A record moves to disk within 74 s of its stream's end, or an hour
+after a revocation, and expires after 32 days. A node deletes it only after 32 days by its own running time too, so a
+clock that is ahead loses no position. Until it is corrected, resumes of the positions that it takes for expired fail with `unavailable`; account lists still have them. After downtime, and on a new disk, deletion can
+lag by 30 days, and an expired stream can then stay listed and get that error instead of 404.
+
+| Positions of | On each node | In the cluster |
+|---|---|---|
+| One stream, with a 10-byte `account` (measured in the [soak test](../tools/scenario/README.md#soak-test)) | 108 bytes | 864 bytes |
+| 30 days of 12,000 viewers with 10-minute sessions, on 48 nodes (computed) | 0.9 GB | 43 GB |
+
+Each stream also has a copy of about the same size in three groups. File system blocks add at most 16 MiB to each node.

@@ -84,3 +84,18 @@ The next full run passed with 0.196 s. jemalloc explains about 12 ms of that dif
 
 The next step would be to defer the second connection too. It was not built: a distant viewer needs its second unit before
 the first frame and would pay a second handshake, and the failover budget would have to include the delay.
+
+## The rules as built in 0.4
+
+### Crowds
+
+Viewers at one position of a title need each unit from the same node at the same time. Admission spaces their starts, and the group spaces their
+unpauses, seeks and resumes. Once a replica has four viewers whose largest unit would take a node 0.3 s, each asks one node before its clock starts,
+which costs a round trip. That node finds the shortest range over which the replica's viewers, evenly spaced, would leave no backlog above 1 s beside the
+group's other load, under each reserved failure, and hands out start times at that density.
+
+A single viewer does not wait. Of a crowd that takes half of a group, the last waits about 15 s; the upper limit is 120 s times the crowd's share of the
+group. The viewer counts as paused or starting meanwhile.
+
+A gateway cannot delay its players, and need not: it fetches a unit once for all of them. So of the playbacks in one second of a title, the
+forecast and the start rate count one for each gateway. Each still reserves its mean load, since it may seek.

@@ -118,3 +118,25 @@ Growth followed the number of streams that had ended, whose positions stayed in 
   busiest links are at 95%, which points to admission's limit for streams in phase. The bound is unchanged.
 - The quarter-size `pause_and_rebuild.json` passed 13 of its last 14 runs. In the other, starts in the flash crowd waited 2.4 s at
   p99; the bound is 2.
+
+## The rules as built in 0.4
+
+### Slow nodes
+
+One slow node is cheaper to exclude than to wait for. A node declares itself *lagging*, and logs the reason, in these cases:
+
+| Fault | Evidence | It lags |
+|---|---|---|
+| Slow link, disk or CPU | It has a backlog of 1 s at under 75% of its configured rate, most peers have neither symptom nor a slow link, and fewer than `parity_count` other slots are suspected. Beside a slow peer, it must also send less than a third of what most peers send. If it does, and its link has been slow for 4 s, any backlog suffices | Until it passes a throughput probe |
+| The same | Its group has suspected it, however briefly, and it then fails two throughput probes | Until it passes one |
+| Short, frequent pauses | Pauses of over 150 ms, each counted up to 0.5 s, take a quarter of about 10 s, most peers have none, and fewer than `parity_count` other slots are suspected | Until they take under 15% |
+| Partition from the viewers | Eight connections have stalled, and no viewer acknowledges data or a probe, while most peers reach viewers | For 3 s; it also ends its subscriptions |
+| Unreadable disk | Eight more units have failed to read than have been read | For 20 s |
+
+For a *throughput probe*, the node reads random ranges of its files and sends them to its peers for up to 1 s. It must
+reach the peers' median egress or 70% of its configured rate, whichever is less. A pause of its process restarts that measurement.
+A node that has lost its slot counts only the bytes that its peers confirm. While a node lags, admission tells new viewers to
+exclude the slot, which their reservations cover, and after `spare_delay_s` a spare takes it.
+
+Viewers exclude a node one by one if its group does not notice that it is slow, or if only they cannot reach it. Such a
+node gets no spare; use `stripecast nodes replace`.

@@ -62,3 +62,24 @@ Each row is one run with TLS and 450 viewers; the fault is at 15 s. The first ei
 A killed group's connections end at once, so its viewers move within their buffers. A silent one takes a library viewer 4 s to notice.
 
 `stripecast-simulate --moves` passes seeds 1 to 50. Without the viewer's position, 3 of 6 seeds fail; without the shard's fence, 2 of 6.
+
+## The rules as built in 0.4
+
+### Streams that move
+
+A stream continues on another replica of its title version if that has capacity. Keep the copies for this with
+`stripecast titles prepare TITLE --replicas 2`. The stream keeps its id, position, tracks and URL, and a revoked or fenced viewer never moves.
+
+| The stream's group | Which streams move | Who moves them |
+|---|---|---|
+| Is drained | All, as each title's copy is published. No viewer stalls | The group's owner |
+| Is [short of capacity](../docs/design/failure-handling.md#shortfalls) | Those that its nodes shed, from the latest admission on, and at least as many as are stalled. As many again follow, up to half of the rest | The owner |
+| Has more faulty slots than parities | All | The owner |
+| Has no quorum: three slots of eight are down, or two of four | All whose viewer or gateway is running. This needs three groups | The viewer library or the gateway renews its ticket with the viewer's position, which replaces the lost record |
+
+The other group reserves the stream first. One write then ends the old ticket and makes the old nodes send the new one to the viewer or the gateway, so
+a head-end that fails during a move stalls nobody. The viewer keeps the part of a unit that it has received. A loader gets its next unit from a gateway, and fetches
+its segment maps again. If no replica has capacity, the stream stays, and the move is tried again every second.
+
+A move needs a head-end. So does a gateway that gets a playback's first request over a minute after its move, or after the loss of its old group.
+The streams of a replaced or deleted title do not move. Those of a partial copy that was given up, as on a full disk, move when its group or its source's is drained.

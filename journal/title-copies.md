@@ -53,3 +53,62 @@ With 100,000 streams of about 63,000 titles in 124 groups, a round took 0.87 s, 
 
 The page loaded the whole catalog to sort and filter it. Head-ends now keep the names in ICU's numeric collation order, each with 64 bits for its byte pairs, and a request examines at most 100,000.
 A trigram index would make a miss constant, but I estimated 2 s more for each start of a head-end, and did not build it. At 100,000 titles, a miss took 11.2 ms and the empty list of damaged titles 11.3 ms, on a busy host: both are the read of etcd.
+
+## The rules as built in 0.4
+
+### Titles
+
+| Term | Meaning |
+|---|---|
+| Name | 1 to 255 bytes of UTF-8 without control characters, other than `.` and `..`; see [accented names](../docs/design/catalog.md#titles) |
+| Title id | Stays with the name through replacement and deletion |
+| Version | Rises from 1 and is never reused; only its tracks can change. It skips numbers after a loss of etcd |
+| Rendition | One encode; a version has 1 to 16 |
+| Track | One video, audio or subtitle stream of a version that is [stored as tracks](../docs/formats/tracks.md). A version can have 256, counting removed ones |
+| Replica | One track, or one rendition of an interleaved version, striped over one group |
+| Copy | All replicas of a version in one group. They are placed, copied, moved and retired together. A title has at most 6,000 replicas, which are 428 copies of 14 tracks |
+
+If you [ingest](../docs/design/storage.md#ingest) a name that exists, the result depends on the source file.
+
+| Source | Result |
+|---|---|
+| Same source, title intact | Success; nothing is written, so a directory ingest resumes |
+| Same source, title damaged | The title is repaired and keeps its subtitles. If this release cuts the source into other units, that needs the same subtitle files, or `--replace` |
+| A backup with subtitles that the title lacks | An error; with `--replace`, a new version |
+| Other source | An error; with `--replace`, a new version |
+
+Replacement and deletion apply to new viewers at once. They are acknowledged only when the owner of each group with an
+earlier version has read them, so they wait for the takeover if that head-end is dead or cut off.
+Admitted viewers finish their version, and its files are removed after the last reservation ends.
+To end those streams too, revoke them. Both changes fail with `unavailable` unless each group with an earlier version
+stores them on three nodes (two in a group of three). [Abandon](../docs/runbooks.md#abandon-a-lost-group) a group that will never return.
+If that group had the only replica of a replacement that was not acknowledged, the previous version is current again.
+
+Adding or removing a track gives the version a new *track revision*, in one step that fails if another client has changed the title meanwhile.
+It too fails with `unavailable` unless each group with a copy stores it. If the group that took an added track fails before that, the title's other copies get no new mirror layers, and a
+rebuild there may wait for them, until it returns or is abandoned.
+Admitted viewers keep their tracks, and a removed one is erased after their reservations. An added track is written to one copy. The others fetch it, and serve the
+earlier revision until then; one that lacks the space is retired.
+
+Release 0.3.0 could leave a title's renditions in different groups. The cluster completes the copy with the most bytes that has room, and then retires the
+others. Until then, a playback has only the renditions of one group.
+
+### Drain and rebalance
+
+Rebalance to spread the titles over a new group, and drain to empty a group that you want to remove:
+
+```sh
+stripecast groups add && stripecast groups rebalance --wait
+stripecast groups drain 3 --wait && stripecast groups remove 3
+stripecast catalog summary
+```
+
+Each title is copied, published, and deleted from its old group after its streams there have ended or, in a drain, [moved](../docs/design/failure-handling.md#streams-that-move), and all nodes but
+one of the new group have the copy's commit marker. That also waits while a node verifies or repairs its files of
+the copy. A paused stream can delay a rebalance by 30 minutes. The groups may have any size and parity count. A group with one failed node can be
+drained; a damaged title must first be repaired or deleted. A group with a failed node receives no moves, so `rebalance --wait` exits 1
+and names that node if the groups are uneven and nothing has moved for 30 s; the rebalance itself continues. So does `drain --wait`
+if no group can take a remaining title. A drain tries a move that a full disk refuses again after two minutes, and a rebalance leaves it to the next one. A drain omits the mirror layers for which no group has space.
+
+Each command that changes a group, a node or a preparation carries a [command number](../docs/openapi.yaml), and a deletion names its
+version, so a request that a paused head-end executes late cannot undo a later one.

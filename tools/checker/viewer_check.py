@@ -29,7 +29,7 @@ def parse_digest(track: str, length: str, checksum: str) -> TrackDigest:
 
 
 class ViewerCheck:
-    """Each handle_* method takes the fields of the history event of that name; see docs/formats/history.md."""
+    """Each handle_* method takes the fields of the history event of that name; see tools/checker/README.md."""
 
     def __init__(self, context: CheckContext, viewer: str) -> None:
         self._context = context

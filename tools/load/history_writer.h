@@ -12,7 +12,7 @@
 
 namespace stripecast {
 
-// Records viewers' events as lines of text (docs/formats/history.md). Another thread writes them, so that a busy disk
+// Records viewers' events as lines of text (tools/checker/README.md). Another thread writes them, so that a busy disk
 // never delays a viewer. Not thread-safe.
 class HistoryWriter {
  public:

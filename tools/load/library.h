@@ -66,7 +66,7 @@ class Library {
   [[nodiscard]] const TrackLayout& layout() const { return layout_; }
   [[nodiscard]] GeneratedTitle GetTitle(uint32_t index) const;
 
-  // Writes the length and checksum of each unit of each track for the checker; see docs/formats/history.md.
+  // Writes the length and checksum of each unit of each track for the checker; see tools/checker/README.md.
   void WriteChecksums(const std::filesystem::path& path, unsigned thread_count) const;
 
  private:
