@@ -17,6 +17,7 @@ constexpr Duration kStalledCallTimeout = 500ms;
 // Less than the time after which another head-end acknowledges a change that this one has not read.
 constexpr Duration kMaxReadInterval = 800ms;
 constexpr Duration kMaxWriteDelay = 50ms;
+constexpr int kMinContendingWriterCount = 5;  // Fewer other writers are served by the random delay alone.
 // The state takes one mutation, a new record one, and a changed record two.
 constexpr size_t kMaxRecordMutationCount = kMaxTransactionOperations - 1;
 // Freeing 100,000 records at once would block the event loop for longer than other head-ends wait for this one.
@@ -167,6 +168,7 @@ void CatalogStore::QueueUpdate(std::function<Result<>()> add_to_batch, Completio
 void CatalogStore::ScheduleNextOperation(Duration write_delay) {
   if (is_busy_) return;
   if (!queued_refreshes_.empty()) return timer_->StartAfter({});
+  write_delay = std::clamp<Duration>(next_write_time_ - loop_.Now(), write_delay, kPollInterval);
   timer_->StartAfter(queued_updates_.empty() ? kPollInterval : write_delay);
 }
 
@@ -192,7 +194,8 @@ void CatalogStore::RunNextOperation() {
         MakeError(ErrorCode::kUnavailable, "cannot update the catalog in etcd within {} s", ToSeconds(kUpdateTimeout)));
     queued_updates_.pop_front();
   }
-  if (needs_read_ || HasUnexplainedStamp() || queued_updates_.empty()) return reads_.AddTask(RunRead());
+  const bool can_write = !queued_updates_.empty() && loop_.Now() >= next_write_time_;
+  if (needs_read_ || HasUnexplainedStamp() || !can_write) return reads_.AddTask(RunRead());
   CommitBatch();
 }
 
@@ -323,11 +326,25 @@ void CatalogStore::CommitBatch() {
                 }));
 }
 
+// A transaction fails if another commits between its read and its write. Without a pause that grows with their number,
+// many writers leave no interval that is long enough for one with a higher latency.
+void CatalogStore::YieldToOtherWriters(Duration delay_per_writer) {
+  if (loop_.Now() - std::exchange(last_commit_time_, loop_.Now()) > kUpdateTimeout) return;
+  const auto& writers = state_.stamp().writers();
+  const auto previous = std::ranges::find(writers, writer_id_, &proto::CatalogStamp::Writer::writer_id);
+  const auto later_writer_count = writers.end() - previous - 1;
+  if (later_writer_count < kMinContendingWriterCount) return;
+  next_write_time_ = loop_.Now() + later_writer_count * delay_per_writer;
+}
+
 void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration latency) {
   Batch batch = std::exchange(batch_, {});
   needs_read_ = !revision;
+  const Duration max_delay = std::clamp<Duration>(2 * latency, 1ms, kMaxWriteDelay);
   if (revision) {
     RecordCurrentCopy();
+    // A backlog, as in a restore, is limited by the rate of full transactions.
+    if (queued_updates_.size() < kMaxRecordMutationCount / 2) YieldToOtherWriters(3 * max_delay);
     uint64_t sequence = state_.sequence();
     SetState(batch.state, batch.state.SerializeAsString());
     for (auto& [name, title] : batch.titles) index_.PutTitle(std::move(title), ++sequence);
@@ -345,7 +362,6 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
   active_refreshes_.clear();
   is_busy_ = false;
   // The random delay lets other head-ends read and commit between this one's transactions.
-  const Duration max_delay = std::clamp<Duration>(2 * latency, 1ms, kMaxWriteDelay);
   ScheduleNextOperation(Duration(loop_.GenerateRandom() % max_delay.count()));
 }
 

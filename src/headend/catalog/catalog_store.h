@@ -135,6 +135,8 @@ class CatalogStore final : public CatalogView {
   // Completes `state` as that of a transaction that ends at `sequence`, and returns its write.
   Mutation MakeStateMutation(proto::CatalogState& state, uint64_t sequence) const;
   void CommitBatch();
+  // Called after a commit, while `state_` still lists the writers that have committed since this one's previous commit.
+  void YieldToOtherWriters(Duration delay_per_writer);
   void FinishCommit(const Result<Revision>& revision, Duration latency);
 
   EventLoop& loop_;
@@ -162,6 +164,8 @@ class CatalogStore final : public CatalogView {
   bool is_busy_ = false;
   TimePoint operation_start_time_;
   TimePoint current_time_;  // The start of the last operation that succeeded.
+  TimePoint last_commit_time_;
+  TimePoint next_write_time_;
   uint64_t read_gap_count_ = 0;
   std::vector<Completion<>> queued_refreshes_;
   std::vector<Completion<>> active_refreshes_;

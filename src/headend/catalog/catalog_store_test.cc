@@ -10,26 +10,32 @@
 namespace stripecast {
 namespace {
 
-// Applies each transaction, and can report its outcome as unknown. It can also fail one read.
+// Applies each transaction, and can report its outcome as unknown. It can also fail one read, and delay requests.
 class LossyStore final : public KeyValueStore {
  public:
-  LossyStore(EventLoop& loop, MemoryDatabase& database) : store_(loop, database) {}
+  LossyStore(SimulatedLoop& loop, MemoryDatabase& database) : loop_(loop), store_(loop, database) {}
 
   void ReadRange(RangeRequest request, Completion<RangeResult> done) override {
     if (++read_count == failing_read_index) request.revision = std::numeric_limits<Revision>::max();
-    store_.ReadRange(std::move(request), std::move(done));
+    loop_.PostAfter(latency, [this, request = std::move(request), done = std::move(done)]() mutable {
+      store_.ReadRange(std::move(request), std::move(done));
+    });
   }
   void Commit(Transaction transaction, Completion<Revision> done) override {
-    store_.Commit(std::move(transaction), [this, done = std::move(done)](const Result<Revision>& result) mutable {
-      done(drops_replies ? MakeError(ErrorCode::kUnavailable, "reply lost") : result);
+    loop_.PostAfter(latency, [this, transaction = std::move(transaction), done = std::move(done)]() mutable {
+      store_.Commit(std::move(transaction), [this, done = std::move(done)](const Result<Revision>& result) mutable {
+        done(drops_replies ? MakeError(ErrorCode::kUnavailable, "reply lost") : result);
+      });
     });
   }
 
+  Duration latency{};
   bool drops_replies = false;
   int read_count = 0;
   int failing_read_index = 0;  // Counts from 1.
 
  private:
+  SimulatedLoop& loop_;
   MemoryStore store_;
 };
 
@@ -82,6 +88,33 @@ TEST_F(CatalogStoreTest, ConcurrentWritersLoseNoUpdate) {
     ASSERT_EQ(headend->catalog.index().entries().size(), 2500);
     for (const auto& [name, entry] : headend->catalog.index().entries()) ASSERT_EQ(entry.title.last_version(), 2);
   }
+}
+
+struct ContendedCatalogStoreTest : testing::TestWithParam<int> {
+  SimulatedWorld world{1};
+  MemoryDatabase database;
+};
+INSTANTIATE_TEST_SUITE_P(HeadendCounts, ContendedCatalogStoreTest, testing::Values(5, 6, 8, 24));
+
+TEST_P(ContendedCatalogStoreTest, SlowWriterCommitsAmongFastOnes) {
+  const int client_count = 6 * GetParam();
+  std::deque<TestHeadend> headends;
+  for (int index = 0; index < GetParam(); ++index) {
+    headends.emplace_back(world, database, fmt::format("headend-{}", index)).store.latency = index == 0 ? 20ms : 5ms;
+  }
+  int success_count = 0;
+  int failure_count = 0;
+  std::function<void(int)> run_client = [&](int client) {
+    TestHeadend& headend = headends[client % headends.size()];
+    headend.catalog.UpdateTitle(std::to_string(client), IncrementVersion, [&, client](const Result<>& result) {
+      ++(result ? success_count : failure_count);
+      headend.process.loop().PostAfter(50ms, std::bind_front(run_client, client));
+    });
+  };
+  for (int client = 0; client < client_count; ++client) run_client(client);
+  world.RunFor(12s);
+  EXPECT_EQ(failure_count, 0);
+  EXPECT_GT(success_count, 12 * client_count);
 }
 
 TEST_F(CatalogStoreTest, LoadsRecordsAroundAGapInTheSequenceNumbersAfterAFailedPage) {
