@@ -17,7 +17,7 @@ constexpr Duration kStalledCallTimeout = 500ms;
 // Less than the time after which another head-end acknowledges a change that this one has not read.
 constexpr Duration kMaxReadInterval = 800ms;
 constexpr Duration kMaxWriteDelay = 50ms;
-constexpr int kMinContendingWriterCount = 5;  // Fewer other writers are served by the random delay alone.
+constexpr int kMinContendingWriterCount = 4;  // Fewer other writers are served by the random delay alone.
 // The state takes one mutation, a new record one, and a changed record two.
 constexpr size_t kMaxRecordMutationCount = kMaxTransactionOperations - 1;
 // Freeing 100,000 records at once would block the event loop for longer than other head-ends wait for this one.
