@@ -47,8 +47,10 @@ class Cluster:
             member.command = configurator.configure_etcd(member, self.members)
         for headend in list_local(self.headends):
             headend.command = configurator.configure_headend(headend, self.members)
+        runtime_directory = testbed.workspace / "metadata" / "runtime"  # On a tmpfs, as /run is.
+        runtime_directory.mkdir(parents=True, exist_ok=True)
         for node in list_local(self.nodes):
-            node.command = configurator.configure_node(node, self.headends)
+            node.command = configurator.configure_node(node, self.nodes, self.headends, runtime_directory)
         for gateway in list_local(self.gateways):
             gateway.command = configurator.configure_gateway(gateway, self.headends)
         self._limit_servers()

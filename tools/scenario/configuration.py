@@ -42,6 +42,14 @@ def list_listen_settings(server: Server) -> Settings:
     return {"listen": server.get_endpoint(RPC_PORT), "http_listen": server.get_endpoint(HTTP_PORT)}
 
 
+def format_toml_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{name} = {format_toml_value(member)}" for name, member in value.items()) + "}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(format_toml_value, value))}]"
+    return json.dumps(value, default=str)
+
+
 class Configurator:
     def __init__(self, shape: ClusterShape, options: RunOptions, directory: Path) -> None:
         self._shape = shape
@@ -103,20 +111,35 @@ class Configurator:
             settings["admission.reconstruction"] = self._shape.reconstruction
         return self._configure_daemon("headend", headend, settings | list_listen_settings(headend))
 
-    def configure_node(self, node: Server, headends: list[Server]) -> Command:
-        settings = {
+    def _list_disk_settings(self, node: Server) -> Settings:
+        return list_listen_settings(node) | {
             "data_directory": str(node.data_directory),
             "viewer_listen": node.get_endpoint(VIEWER_PORT),
             "unit_listen": node.get_endpoint(UNIT_PORT),
             "public_url": f"{self.scheme}://{node.get_endpoint(UNIT_PORT)}",
+        }
+
+    def configure_node(
+        self, node: Server, nodes: list[Server], headends: list[Server], runtime_directory: Path
+    ) -> Command:
+        """With several nodes on a host, each gets a copy of their machine's file, with its own certificate."""
+        settings: Settings = {
             "headends": [headend.get_endpoint(RPC_PORT) for headend in headends],
-            "link_mbit": self._shape.link_mbit / self._shape.nodes_per_host,
+            "link_mbit": self._shape.link_mbit,
         }
         if self._shape.disk_mib_s:
             settings["disk_mib_s"] = self._shape.disk_mib_s
         if self._shape.cache_mib:
             settings["cache_mib"] = settings["reserved_memory_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
-        return self._configure_daemon("node", node, settings | list_listen_settings(node))
+        if self._shape.nodes_per_host == 1:
+            return self._configure_daemon("node", node, settings | self._list_disk_settings(node))
+        disks = [
+            {"name": sibling.name, "node_name": sibling.name} | self._list_disk_settings(sibling)
+            for sibling in nodes
+            if sibling.host is node.host
+        ]
+        settings |= {"name": node.host.name, "runtime_directory": runtime_directory, "disks": disks}
+        return [*self._configure_daemon("node", node, settings), f"--disk={node.name}"]
 
     def configure_gateway(self, gateway: Server, headends: list[Server]) -> Command:
         settings = {
@@ -142,7 +165,7 @@ class Configurator:
             if name.startswith(f"{role}."):
                 settings[name.removeprefix(f"{role}.")] = value
         path = self._directory / f"{server.name}.toml"
-        path.write_text("".join(f"{name} = {json.dumps(value, default=str)}\n" for name, value in settings.items()))
+        path.write_text("".join(f"{name} = {format_toml_value(value)}\n" for name, value in settings.items()))
         return [self._options.program_directory / f"stripecast-{role}", "--config", path]
 
     def issue_certificate(self, server: Server) -> tuple[Path, Path]:

@@ -18,10 +18,12 @@ class UpCommand {
     AddCount(app, "--parity-count", &ClusterTopology::parity_count, 1, kMaxParityCount,
              "The faulty nodes that each new group survives");
     AddCount(app, "--spares", &ClusterTopology::spare_count, 0, 200, "Nodes that replace failed ones");
+    AddCount(app, "--disks-per-machine", &ClusterTopology::disks_per_machine, 1, 100,
+             "Nodes that share one machine's configuration file and link");
     AddCount(app, "--headends", &ClusterTopology::headend_count, 1, 16, "Head-ends");
     AddCount(app, "--gateways", &ClusterTopology::gateway_count, 0, 16, "HLS and DASH gateways");
     AddCount(app, "--metadata-members", &ClusterTopology::etcd_member_count, 1, 7, "etcd members");
-    app.add_option("--link-mbit", link_mbit_, "The link rate of each node, for admission and pacing [1000]")
+    app.add_option("--link-mbit", link_mbit_, "The link rate of each machine, for admission and pacing [1000]")
         ->check(MakeRangeValidator(1, 1e6));
     app.add_option("--set", settings_, "A TOML setting for each node, headend or gateway, such as node.cache_mib=64")
         ->type_name("KIND.KEY=VALUE")

@@ -109,7 +109,8 @@ void WarnUnlessBbrIsAvailable() {
       "net.ipv4.tcp_allowed_congestion_control");
 }
 
-int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run) {
+int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run,
+                  std::string* disk_name) {
   ReserveStandardDescriptors();
   CLI::App app(description, program_invocation_short_name);
   std::string config_file;
@@ -117,6 +118,8 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, const D
   app.add_option("--config", config_file, "TOML configuration; its paths are relative to its directory")
       ->required()
       ->type_name("FILE");
+  if (disk_name != nullptr)
+    app.add_option("--disk", *disk_name, "The disk of a machine's file to serve")->type_name("NAME");
   app.add_flag("--check", is_check_only, "Check the file's keys and values, and exit");
   app.set_version_flag("--version", STRIPECAST_VERSION);
   CLI11_PARSE(app, argc, argv);

@@ -71,11 +71,23 @@ using DaemonRunner =
     std::function<void(const toml::table& config, const std::filesystem::path& directory, bool is_check_only)>;
 
 // The main function of a daemon: parses the command line and calls `run` with the configuration file, whose directory
-// becomes the working directory. Returns the exit status.
-int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run);
+// becomes the working directory. `disk_name`, unless it is null, receives the option --disk. Returns the exit status.
+int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run,
+                  std::string* disk_name = nullptr);
 
-// As above, with the file read into ServerOptions. `complete_options` fills in the defaults that depend on other keys,
-// and throws if the options are invalid together. `serve` starts the server and calls Daemon::RunUntilStopped.
+// `complete_options` fills in the defaults that depend on other keys, and throws if the options are invalid together.
+// `serve` starts the server and calls Daemon::RunUntilStopped.
+template <typename ServerOptions>
+void RunDaemon(DaemonConfig<ServerOptions> config, const std::filesystem::path& directory,
+               void (*complete_options)(ServerOptions&), void (*serve)(Daemon&, ServerOptions), KeyScope key_scope) {
+  ResolveReloadedPaths(directory, config.daemon);
+  config.daemon.tls.advertised_hosts = ListAdvertisedHosts(config.server);
+  Daemon daemon(config.daemon, key_scope);
+  complete_options(config.server);
+  serve(daemon, std::move(config.server));
+}
+
+// The main function of a daemon whose file is read into ServerOptions.
 template <typename ServerOptions>
 int RunDaemonMain(int argc, char** argv, const std::string& description, void (*complete_options)(ServerOptions&),
                   void (*serve)(Daemon&, ServerOptions), KeyScope key_scope = KeyScope::kCluster) {
@@ -84,15 +96,7 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, void (*
     if (key_scope == KeyScope::kGateway) config.daemon.key_file = "gateway-keys.json";
     TableReader::ReadTable(table, config);
     if (is_check_only) return complete_options(config.server);
-    ResolveReloadedPaths(directory, config.daemon);
-    if constexpr (requires { config.server.unit_certificate_file; }) {
-      ResolveReloadedPath(directory, config.server.unit_certificate_file);
-      ResolveReloadedPath(directory, config.server.unit_private_key_file);
-    }
-    config.daemon.tls.advertised_hosts = ListAdvertisedHosts(config.server);
-    Daemon daemon(config.daemon, key_scope);
-    complete_options(config.server);
-    serve(daemon, std::move(config.server));
+    RunDaemon(std::move(config), directory, complete_options, serve, key_scope);
   };
   return RunDaemonMain(argc, argv, description, run);
 }

@@ -26,10 +26,14 @@ class JsonMessageFlag : public spdlog::custom_flag_formatter {
 }  // namespace
 
 void InstallJsonLogger(const std::string& program_name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(program_name));
+  SetLogMembers("");
+}
+
+void SetLogMembers(const std::string& members) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFlag>('*').set_pattern(
-      R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","program":"%n","message":%*})");
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(program_name));
+      R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","program":"%n",)" + members + R"("message":%*})");
   spdlog::set_formatter(std::move(formatter));
 }
 

@@ -2,8 +2,11 @@
 
 #include "base/heap.h"
 #include "cli/config/files.h"
+#include "cli/config/node_config.h"
 #include "cli/daemon/daemon.h"
+#include "cli/daemon/json_log.h"
 #include "node/node.h"
+#include "protocol/machine.h"
 
 // The options of jemalloc. All threads share one arena, which keeps its freed memory and splits it for allocations of
 // any size, so that they all come from the memory of ReserveHeapMemory. See journal/buffer-allocation.md.
@@ -53,13 +56,13 @@ Transport& CreateUnitTransport(Daemon& daemon, const NodeOptions& options) {
 }
 
 void ServeNode(Daemon& daemon, NodeOptions options) {
-  options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
   options.process_id = getpid();
   const auto disk = GetValueOrThrow(daemon.GetSystem().OpenDisk(options.data_directory));
   options.mount_point = FindMountPoint(options.data_directory);
-  daemon.GetSystem().SetLinkRate(options.link_mbit);
+  const double peak_link_mbit = std::max(options.link_mbit, options.machine_link_mbit);
+  daemon.GetSystem().SetLinkRate(peak_link_mbit);
   ReserveHeapMemory(std::min(size_t{options.reserved_memory_mib} << 20,
-                             static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
+                             static_cast<size_t>(peak_link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
   const auto cpu_meter = daemon.GetSystem().CreateCpuMeter();
   Transport& unit_transport = CreateUnitTransport(daemon, options);
   const auto node = GetValueOrThrow(Node::Start(daemon.GetRuntime(), unit_transport, *disk, *cpu_meter,
@@ -68,10 +71,43 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
   daemon.RunUntilStopped();
 }
 
+void RunNode(const MachineConfig& machine, NodeOptions node, const std::filesystem::path& directory) {
+  ResolveReloadedPath(directory, node.unit_certificate_file);
+  ResolveReloadedPath(directory, node.unit_private_key_file);
+  if (machine.nodes.size() > 1) node.machine_link_clock = &MapLinkClock(machine.runtime_directory, node.machine);
+  RunDaemon<NodeOptions>({std::move(node), machine.daemon}, directory, CompleteNodeOptions, ServeNode,
+                         KeyScope::kCluster);
+}
+
+// Names the machine and the disk of `node` in the error of `action`.
+void RunForDisk(const NodeOptions& node, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const std::exception& error) {
+    if (node.machine.empty()) throw;
+    ThrowError("cannot serve {}: {}", DescribeDisk(node.machine, node.disk, node.data_directory), error.what());
+  }
+}
+
+int RunNodeMain(int argc, char** argv) {
+  std::string disk_name;
+  const auto run = [&](const toml::table& table, const std::filesystem::path& directory, bool is_check_only) {
+    MachineConfig machine = ReadMachineConfig(table);
+    if (is_check_only) {
+      if (!disk_name.empty()) SelectNode(machine, disk_name);
+      for (NodeOptions& node : machine.nodes) RunForDisk(node, [&] { CompleteNodeOptions(node); });
+      return;
+    }
+    NodeOptions node = SelectNode(machine, disk_name);
+    if (!node.data_directory.empty())
+      node.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(node.data_directory));
+    if (!node.machine.empty()) SetLogMembers(fmt::format(R"("machine":"{}","disk":"{}",)", node.machine, node.disk));
+    RunForDisk(node, [&] { RunNode(machine, node, directory); });
+  };
+  return RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.", run, &disk_name);
+}
+
 }  // namespace
 }  // namespace stripecast
 
-int main(int argc, char** argv) {
-  return stripecast::RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.",
-                                   stripecast::CompleteNodeOptions, stripecast::ServeNode);
-}
+int main(int argc, char** argv) { return stripecast::RunNodeMain(argc, argv); }

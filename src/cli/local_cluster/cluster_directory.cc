@@ -42,7 +42,7 @@ ClusterDirectory::ClusterDirectory(const std::filesystem::path& path)
 
 void ClusterDirectory::SaveTopology(ClusterTopology topology) {
   toml::table table;
-  topology.VisitFields([&]<typename Field>(std::string_view key, const Field& field) {
+  topology.VisitFields([&]<typename Field>(std::string_view key, const Field& field, auto... /*bounds*/) {
     if constexpr (std::is_arithmetic_v<Field>) {
       table.insert(key, field);
     } else {
@@ -63,6 +63,7 @@ std::vector<BackgroundProcess> ClusterDirectory::ListProcesses(ProcessKind kind)
                          .command = MakeCommand(kind, GetConfigFile(kind, name)),
                          .lock_file = path_ / "run" / (name + ".lock"),
                          .log_file = path_ / "logs" / (name + ".log")});
+    if (const auto location = LocateDisk(kind, name)) processes.back().command.push_back("--disk=" + location->disk);
   }
   return processes;
 }
@@ -74,13 +75,25 @@ bool ClusterDirectory::IsAnyRunning() const {
 }
 
 std::filesystem::path ClusterDirectory::GetConfigFile(ProcessKind kind, const std::string& name) const {
-  return path_ / "config" / (name + (kind == ProcessKind::kEtcd ? ".json" : ".toml"));
+  const auto location = LocateDisk(kind, name);
+  return path_ / "config" / ((location ? location->machine : name) + (kind == ProcessKind::kEtcd ? ".json" : ".toml"));
+}
+
+std::optional<DiskLocation> ClusterDirectory::LocateDisk(ProcessKind kind, const std::string& name) const {
+  if (kind != ProcessKind::kNode || topology_.disks_per_machine == 1) return std::nullopt;
+  const size_t node_index = std::stoul(name.substr(name.rfind('-') + 1));
+  const size_t disk_index = node_index % topology_.disks_per_machine;
+  return DiskLocation{fmt::format("machine-{}", node_index / topology_.disks_per_machine),
+                      fmt::format("disk{}", disk_index), disk_index};
 }
 
 std::string ClusterDirectory::ReadUrl(ProcessKind kind, const std::string& name) const {
   const auto config_file = GetConfigFile(kind, name);
   if (kind == ProcessKind::kEtcd) return nlohmann::json::parse(ReadSmallFile(config_file)).at("listen-client-urls");
-  return MakeUrl(ReadTomlFile(config_file)[kind == ProcessKind::kGateway ? "listen" : "http_listen"].value_or(""));
+  const toml::table config = ReadTomlFile(config_file);
+  if (const auto location = LocateDisk(kind, name))
+    return MakeUrl(config["disks"][location->index]["http_listen"].value_or(""));
+  return MakeUrl(config[kind == ProcessKind::kGateway ? "listen" : "http_listen"].value_or(""));
 }
 
 std::string ClusterDirectory::MakeUrl(const std::string& address) const {

@@ -17,6 +17,7 @@ struct ClusterTopology {
   uint32_t earlier_group_count = 0;
   uint32_t earlier_node_count = 0;
   uint32_t spare_count = 1;
+  uint32_t disks_per_machine = 1;  // With 1, each node has its own configuration file.
   uint32_t headend_count = 1;
   uint32_t gateway_count = 1;
   uint32_t etcd_member_count = 1;
@@ -35,6 +36,7 @@ struct ClusterTopology {
     visit("earlier_groups", earlier_group_count);
     visit("earlier_nodes", earlier_node_count);
     visit("spares", spare_count);
+    visit("disks_per_machine", disks_per_machine, 1);
     visit("headends", headend_count);
     visit("gateways", gateway_count);
     visit("metadata_members", etcd_member_count);
@@ -47,6 +49,13 @@ struct ClusterTopology {
 enum class ProcessKind : uint8_t { kEtcd, kHeadend, kNode, kGateway };
 
 std::string GetKindName(ProcessKind kind);
+
+// The table of a node in its machine's configuration file.
+struct DiskLocation {
+  std::string machine;
+  std::string disk;
+  size_t index = 0;
+};
 
 // The files of a cluster on one machine; docs/cli.md lists them.
 class ClusterDirectory {
@@ -65,7 +74,10 @@ class ClusterDirectory {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path GetTopologyFile() const { return path_ / "cluster.toml"; }
   [[nodiscard]] std::filesystem::path GetClientConfigFile() const { return path_ / "config" / "client.toml"; }
+  // Nodes share the file of their machine, if they have one.
   [[nodiscard]] std::filesystem::path GetConfigFile(ProcessKind kind, const std::string& name) const;
+  // Returns nullopt for a process with its own configuration file.
+  [[nodiscard]] std::optional<DiskLocation> LocateDisk(ProcessKind kind, const std::string& name) const;
   // Returns the URL of the HTTP server of a configured process.
   [[nodiscard]] std::string ReadUrl(ProcessKind kind, const std::string& name) const;
   [[nodiscard]] std::string MakeUrl(const std::string& address) const;

@@ -78,8 +78,16 @@ void CheckGrowth(const ClusterDirectory& directory, const ClusterTopology& reque
     check_field("--group-size, without more --groups,", &ClusterTopology::group_size, std::equal_to());
     check_field("--parity-count, without more --groups,", &ClusterTopology::parity_count, std::equal_to());
   }
+  check_field("--disks-per-machine", &ClusterTopology::disks_per_machine, std::equal_to());
   check_field("--metadata-members", &ClusterTopology::etcd_member_count, std::equal_to());
   check_field("--with-tls", &ClusterTopology::has_tls, std::equal_to());
+}
+
+void CheckMachineCount(const ClusterTopology& topology) {
+  const uint32_t new_group_count = topology.group_count - topology.formed_group_count;
+  if (new_group_count == 0 || new_group_count >= topology.disks_per_machine) return;
+  ThrowError("--disks-per-machine {} needs --groups {} or more, because a group has at most one slot on each machine",
+             topology.disks_per_machine, topology.formed_group_count + topology.disks_per_machine);
 }
 
 // Existing groups keep their layout. The head-ends get the new one for later uses of `groups add`.
@@ -148,14 +156,15 @@ class ConfigWriter {
       const auto config_file = directory_.GetConfigFile(kind, process.name);
       const toml::table previous = std::filesystem::exists(config_file) ? ReadTomlFile(config_file) : toml::table();
       toml::table config = previous.empty() ? MakeDaemonConfig(kind, process.name) : previous;
+      toml::table& own_keys = GetOwnKeys(config, kind, process.name);
       if (const toml::table* settings = settings_[GetKindName(kind)].as_table()) MergeTable(config, *settings);
       // Also for the processes of a cluster that an earlier release has created.
       if (kind == ProcessKind::kGateway && !config.contains("metrics_listen"))
         config.insert("metrics_listen", ReserveAddress());
-      if (kind == ProcessKind::kNode && !config.contains("unit_listen")) {
+      if (kind == ProcessKind::kNode && !config.contains("unit_listen") && !own_keys.contains("unit_listen")) {
         const std::string address = ReserveAddress();
-        config.insert("unit_listen", address);
-        config.insert("public_url", directory_.MakeUrl(address));  // Keeps the value of a setting.
+        own_keys.insert("unit_listen", address);
+        if (!config.contains("public_url")) own_keys.insert("public_url", directory_.MakeUrl(address));
       }
       if (config == previous) continue;
       WriteTomlFile(config_file, config);
@@ -182,9 +191,25 @@ class ConfigWriter {
   }
 
  private:
+  // Returns `config` itself, or for a node of a machine its table in [[disks]], which is added if it is missing.
+  toml::table& GetOwnKeys(toml::table& config, ProcessKind kind, const std::string& name) const {
+    const auto location = directory_.LocateDisk(kind, name);
+    if (!location) return config;
+    if (toml::array* disks = config["disks"].as_array(); disks != nullptr && disks->size() == location->index) {
+      toml::table disk = MakeDiskConfig(name);
+      MergeTable(disk, toml::table{{"name", location->disk}, {"node_name", name}, {"listen", ReserveAddress()}});
+      disks->push_back(std::move(disk));
+    }
+    toml::table* disk = config["disks"][location->index].as_table();
+    if (disk == nullptr)
+      ThrowError("{} lacks the table of {} in [[disks]]; restore it", directory_.GetConfigFile(kind, name).string(),
+                 name);
+    return *disk;
+  }
+
   [[nodiscard]] toml::table MakeDaemonConfig(ProcessKind kind, const std::string& name) const {
-    toml::table config{{"key_file", kind == ProcessKind::kGateway ? kGatewayKeyFile : kKeyFile},
-                       {"listen", ReserveAddress()}};
+    toml::table config{{"key_file", kind == ProcessKind::kGateway ? kGatewayKeyFile : kKeyFile}};
+    if (!directory_.LocateDisk(kind, name)) config.insert("listen", ReserveAddress());
     if (topology_.has_tls) {
       config.insert("tls", toml::table{{"mode", "always"},
                                        {"ca_file", kAuthorityFile},
@@ -213,13 +238,20 @@ class ConfigWriter {
     for (const BackgroundProcess& headend : directory_.ListProcesses(ProcessKind::kHeadend)) {
       headends.push_back(ReadTomlFile(directory_.GetConfigFile(ProcessKind::kHeadend, headend.name)).at("listen"));
     }
-    return toml::table{{"name", name},
-                       {"data_directory", "../data/" + name},
-                       {"failure_domain", "local-" + name},
-                       {"reserved_memory_mib", 0},
-                       {"viewer_listen", ReserveAddress()},
-                       {"http_listen", ReserveAddress()},
-                       {"headends", headends}};
+    toml::table config{{"reserved_memory_mib", 0}, {"headends", headends}};
+    if (const auto location = directory_.LocateDisk(ProcessKind::kNode, name)) {
+      MergeTable(config,
+                 toml::table{{"name", location->machine}, {"runtime_directory", "../run"}, {"disks", toml::array()}});
+    } else {
+      MergeTable(config, toml::table{{"name", name}, {"failure_domain", "local-" + name}});
+      MergeTable(config, MakeDiskConfig(name));
+    }
+    return config;
+  }
+
+  [[nodiscard]] toml::table MakeDiskConfig(const std::string& name) const {
+    return toml::table{
+        {"data_directory", "../data/" + name}, {"viewer_listen", ReserveAddress()}, {"http_listen", ReserveAddress()}};
   }
 
   [[nodiscard]] toml::array ListUrls(ProcessKind kind) const {
@@ -246,6 +278,7 @@ void ProvisionCluster(ClusterDirectory& directory, ClusterTopology topology) {
     CheckGrowth(directory, topology);
     RecordLayoutChange(directory.topology(), topology);
   }
+  CheckMachineCount(topology);
   toml::table settings = ParseSettings(topology.settings);
   directory.SaveTopology(topology);
   for (const char* name : {"config", "data", "logs", "run", "secrets"}) {

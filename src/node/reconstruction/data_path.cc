@@ -27,7 +27,8 @@ Buffer CompletePieces(const ReplicaLayout& replica, std::span<const PieceId> pie
 DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaStore& store)
     : loop_(context.runtime.loop),
       membership_(membership),
-      egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s)),
+      egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s),
+              MachineLink::Create(context.options, loop_.Now())),
       disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
                       FromSeconds(context.options.delivery.slack_guard_s), egress_),
       piece_reader_(context, store, disk_scheduler_),

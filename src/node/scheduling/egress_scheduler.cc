@@ -1,6 +1,7 @@
 #include "node/scheduling/egress_scheduler.h"
 
 #include <bit>
+#include <cmath>
 
 #include "protocol/capacity.h"
 
@@ -15,6 +16,7 @@ constexpr double kSliceSeconds = 0.004;
 // Bounds the pause after bytes that were charged at a rate which has since recovered.
 constexpr double kMaxDeficitSeconds = 0.1;
 constexpr Duration kSaturatedBacklog = 25ms;
+constexpr double kBorrowAveragingSeconds = 0.1;
 constexpr size_t kMinSliceLength = 8192;
 constexpr size_t kMaxProbeLength = size_t{64} << 10;
 // A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
@@ -76,15 +78,19 @@ void EgressScheduler::Transfer::AddBytes(size_t byte_count) {
   if (remaining_bytes == byte_count) scheduler_.Enqueue(*this);
 }
 
-EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard)
+EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard,
+                                 std::optional<MachineLink> machine_link)
     : loop_(runtime.loop),
       max_bytes_per_second_(GetLinkGoodput(link_mbit) / 8),
       estimator_(max_bytes_per_second_, loop_.Now()),
       link_seconds_(1, kBurstSeconds, loop_.Now()),
+      machine_link_(machine_link),
       queue_(max_bytes_per_second_, slack_guard, loop_.Now()),
       pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
       poll_timer_(loop_.CreateTimer([this] { PollFlows(); })),
-      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
+      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")),
+      borrowed_bytes_(GetCounter(runtime.metrics, "borrowed_bytes_total",
+                                 "Bytes sent beyond the node's share of its machine's link.")) {}
 
 void EgressScheduler::SendPaced(size_t byte_count, Priority priority, std::function<void(size_t, size_t)> send_slice,
                                 Callback<> on_sent) {
@@ -114,10 +120,27 @@ size_t EgressScheduler::GetProbeLength() const {
 }
 
 bool EgressScheduler::IsSaturated(const Priority& priority) const {
-  return queue_.HasBacklogBefore(priority, kSaturatedBacklog);
+  if (!machine_link_) return queue_.HasBacklogBefore(priority, kSaturatedBacklog);
+  // The queue predicts from the node's share, but drains faster while it borrows.
+  return queue_.HasBacklogBefore(priority,
+                                 FromSeconds(ToSeconds(kSaturatedBacklog) * (1 + GetBorrowedRatio(loop_.Now()))));
+}
+
+// Late viewers may be the first sign of a slow link, which the estimator can measure only within the node's share.
+bool EgressScheduler::MayBorrow() const { return machine_link_ && IsAtFullRate() && !estimator_.are_viewers_late(); }
+
+double EgressScheduler::GetBorrowedRatio(TimePoint now) const {
+  return borrowed_ratio_ * std::exp(-ToSeconds(now - borrow_time_) / kBorrowAveragingSeconds);
 }
 
 void EgressScheduler::ChargeLink(double byte_count, TimePoint now) {
+  if (machine_link_) machine_link_->ChargeBytes(byte_count, now);
+  if (std::exchange(is_borrowing_, false)) {
+    borrowed_bytes_.Increment(byte_count);
+    borrowed_ratio_ = GetBorrowedRatio(now) + (byte_count / max_bytes_per_second_ / kBorrowAveragingSeconds);
+    borrow_time_ = now;
+    return;
+  }
   const double max_seconds = link_seconds_.GetBalance(now) + kMaxDeficitSeconds;
   link_seconds_.Consume(std::min(byte_count / estimator_.bytes_per_second(), max_seconds), now);
 }
@@ -151,13 +174,18 @@ void EgressScheduler::SendSlices() {
   // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
   const TimePoint now = loop_.Now();
   while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
-    if (link_seconds_.GetBalance(now) <= 0)
-      return pacing_timer_->StartAt(now + link_seconds_.GetDelay(kSliceSeconds, now));
+    const bool is_share_spent = link_seconds_.GetBalance(now) <= 0;
+    if (const WorkClass work_class = job->priority.work_class;
+        is_share_spent && !(MayBorrow() && machine_link_->CanBorrow(work_class, now))) {
+      const TimePoint retry_time = MayBorrow() ? machine_link_->GetRetryTime(work_class) : TimePoint::max();
+      return pacing_timer_->StartAt(std::min(retry_time, now + link_seconds_.GetDelay(kSliceSeconds, now)));
+    }
     auto& transfer = static_cast<Transfer&>(*job);
     if (Flow* const flow = transfer.options_.flow; flow != nullptr && !flow->CanSend()) {
       queue_.Remove(transfer);
       flow->waiting_transfers_.push_back(&transfer);
     } else {
+      is_borrowing_ = is_share_spent;
       SendSlice(transfer, now);
     }
   }
@@ -204,6 +232,7 @@ void EgressScheduler::PollFlows() {
   // On a busy link, each batch of sends polls the flows that are due.
   if (!pending_polls_.empty() && !poll_timer_->IsRunning()) poll_timer_->StartAt(pending_polls_.back().time);
   if (estimator_.Update(now)) probe_peers_();
+  if (machine_link_ && !IsAtFullRate()) machine_link_->SuspendBorrowing(now);
   queue_.set_bytes_per_second(estimator_.bytes_per_second());
 }
 

@@ -7,6 +7,7 @@
 
 #include "io/runtime.h"
 #include "node/scheduling/link_rate_estimator.h"
+#include "node/scheduling/machine_link.h"
 #include "node/scheduling/work_queue.h"
 #include "rpc/channel.h"
 
@@ -17,7 +18,8 @@ constexpr size_t kControlPacketLength = 100;
 
 // Paces all of a node's bulk traffic to the estimated rate of its link, one slice at a time in WorkQueue order. The
 // queue stays here instead of in socket buffers: a transfer is skipped while its channel is blocked or its SendWindow
-// is full. The link is also charged for retransmissions. Not thread-safe.
+// is full. The link is also charged for retransmissions. On a machine with several nodes, "the link" is this node's
+// reserved share, and slices beyond it are borrowed from the MachineLink. Not thread-safe.
 class EgressScheduler {
  public:
   class Transfer;
@@ -104,7 +106,8 @@ class EgressScheduler {
     size_t offset_ = 0;
   };
 
-  EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard);
+  EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard,
+                  std::optional<MachineLink> machine_link = std::nullopt);
 
   // Passes the slices of `byte_count` bytes to `send_slice` as they get their turn, and then runs `on_sent`.
   void SendPaced(size_t byte_count, Priority priority, std::function<void(size_t offset, size_t length)> send_slice,
@@ -157,6 +160,9 @@ class EgressScheduler {
     std::weak_ptr<void> flow_token;
   };
 
+  [[nodiscard]] bool MayBorrow() const;
+  // Returns the rate at which the node has just borrowed, over that of its share.
+  [[nodiscard]] double GetBorrowedRatio(TimePoint now) const;
   void ChargeLink(double byte_count, TimePoint now);
   void RecordProgress(const SendWindow::Progress& progress, const Flow& flow, TimePoint now);
   void Enqueue(Transfer& transfer);
@@ -171,6 +177,10 @@ class EgressScheduler {
   double max_bytes_per_second_;
   LinkRateEstimator estimator_;
   TokenBucket link_seconds_;
+  std::optional<MachineLink> machine_link_;
+  bool is_borrowing_ = false;  // For the slice that is being charged.
+  double borrowed_ratio_ = 0;  // At borrow_time_.
+  TimePoint borrow_time_;
   WorkQueue queue_;
   std::deque<PendingPoll> pending_polls_;  // In time order.
   std::unique_ptr<Timer> pacing_timer_;
@@ -183,6 +193,7 @@ class EgressScheduler {
   TimePoint last_viewer_delivery_time_;
   int stalled_flow_count_ = 0;
   prometheus::Counter& sent_bytes_;
+  prometheus::Counter& borrowed_bytes_;
   uint64_t last_transfer_id_ = 0;
   std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> owned_transfers_;
   Lifetime lifetime_;

@@ -18,9 +18,15 @@ constexpr Duration kWindowDuration = 400ms;
 constexpr size_t kMinWindowBatchCount = 4;
 constexpr size_t kMaxWindowPieceCount = 2048;
 constexpr size_t kMaxWindowBytes = size_t{32} << 20;
+// A rebuild can borrow the machine's whole link. But on a busy machine it gets only kRebuildShare of one node's share,
+// at which rate a window must still pass before its chains time out.
+constexpr double kMaxWindowShareCount = 8;
 
-size_t ComputeWindowBytes(const NodeOptions& options) {
-  const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
+size_t ComputeWindowBytes(const NodeOptions& options, BackgroundClass priority) {
+  const double max_share_count = priority == BackgroundClass::kRebuild ? kMaxWindowShareCount : 1;
+  const double link_mbit =
+      std::clamp(options.machine_link_mbit, options.link_mbit, max_share_count * options.link_mbit);
+  const double link_bytes_per_second = link_mbit * 1e6 / 8;
   return std::min(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMaxWindowBytes);
 }
 
@@ -36,8 +42,12 @@ LayerBuilder::LayerBuilder(const StorageContext& context, BackgroundClass priori
     : context_(context),
       priority_(priority),
       on_written_(std::move(on_written)),
-      window_bytes_(ComputeWindowBytes(context.node.options)),
-      window_(context.loop, window_bytes_) {}
+      window_bytes_(ComputeWindowBytes(context.node.options, priority)),
+      window_(context.loop, window_bytes_) {
+  const auto link = MachineLink::Create(context.node.options, context.loop.Now());
+  if (link && priority == BackgroundClass::kRebuild)
+    pacer_.emplace(context.loop, *link, context.node.options.link_mbit);
+}
 
 Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, layer))) co_return {};
@@ -65,6 +75,7 @@ Task<> LayerBuilder::TransferLayer(ReplicaHandle replica, uint32_t layer, std::f
     const size_t min_weight = window_bytes_ * batch->pieces.size() / kMaxWindowPieceCount;
     const size_t weight = std::clamp(batch->length, min_weight, window_bytes_ / kMinWindowBatchCount);
     auto permit = co_await window_.Acquire(weight);
+    if (pacer_) co_await pacer_->AcquireBytes(batch->length);
     transfers.AddTask(TransferBatch(*batch, transfer, std::move(*permit)));
   }
   co_return co_await transfers.WaitForResult();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/scheduling/machine_link.h"
 #include "node/storage/layer_writer.h"
 #include "node/storage/piece_source.h"
 
@@ -42,6 +43,7 @@ class LayerBuilder {
   Callback<size_t> on_written_;
   size_t window_bytes_;
   Semaphore window_;
+  std::optional<RebuildPacer> pacer_;
 };
 
 }  // namespace stripecast

@@ -53,7 +53,7 @@ def test_one_wildcard_certificate_serves_every_node_and_renews_without_a_restart
     for index, path in enumerate(sorted(config_directory.glob("node-*.toml"))):
         address = tomllib.loads(path.read_text())["unit_listen"]
         public_url = (
-            recipe["public_url"].replace("storage-1", f"storage-{index}").replace("7413", address.partition(":")[2])
+            recipe["public_url"].replace("storage-1", f"storage-{index}").replace("7800", address.partition(":")[2])
         )
         settings = recipe | {"unit_listen": address, "public_url": public_url}
         other_keys = re.sub(r"(?m)^(unit_listen|public_url) .*$", "", path.read_text())
