@@ -87,6 +87,45 @@ paths:
           description: The number of revocations that a group lacked
           content: {application/json: {schema: {type: object, properties: {restored_count: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/positions:
+    get:
+      operationId: exportPositions
+      summary: Read one page of the records of all streams, for `stripecast backup`
+      security: [{admin: []}]
+      parameters:
+        - {name: cursor, in: query, description: The previous page's `next_cursor`, schema: {type: integer}}
+      responses:
+        "200":
+          description: A page. Start again if `groups` differs from the previous page's.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  batch: {type: string, description: A serialized `PositionBatch` in Base64}
+                  next_cursor: {type: integer, description: 0 after the last page}
+                  groups: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restorePositions
+      summary: Store such records as stopped streams of the titles with the same names, for `stripecast restore`
+      description: A stream that the cluster has keeps its state. Send each record with both values of `is_for_shards`.
+      security: [{admin: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [batch, import_id, is_for_shards]
+              properties:
+                batch: {type: string}
+                import_id: {type: integer, description: A random number that all requests of one restore share}
+                is_for_shards: {type: boolean, description: Store the copies of the account shards instead}
+      responses:
+        "200":
+          description: The number of records whose title exists and that have not expired
+          content: {application/json: {schema: {type: object, properties: {restored_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/url-checks:
     post:
       summary: Check a URL's claims for revocation, as a gateway does before each playback

@@ -12,6 +12,7 @@ import pytest
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.isolation import KnownIssue, has_private_namespaces, make_isolated_command
 from tests.support.local_cluster import LocalCluster
+from tests.support.minio_server import MinioServer, run_minio
 from tests.support.programs import REPOSITORY
 
 
@@ -71,6 +72,15 @@ def start_cluster(tmp_path: Path) -> Iterator[StartCluster]:
 def cluster(start_cluster: StartCluster) -> LocalCluster:
     """The default cluster: one group of eight nodes, a spare, a head-end and a gateway."""
     return start_cluster()
+
+
+@pytest.fixture
+def minio(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[MinioServer]:
+    """The commands of the test get its endpoint and credentials from the environment."""
+    with run_minio(tmp_path / "minio") as server:
+        for name, value in server.get_environment().items():
+            monkeypatch.setenv(name, value)
+        yield server
 
 
 @pytest.fixture(scope="session")

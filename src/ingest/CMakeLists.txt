@@ -1,3 +1,5 @@
 stripecast_add_library(ingest DIRECTORIES . export tracks upload DEPENDS stripecast_client_api stripecast_media)
 stripecast_add_library(ingest_planner DIRECTORIES backup planner DEPENDS stripecast_ingest)
+find_package(CURL 7.87 REQUIRED)
+stripecast_add_library(ingest_remote DIRECTORIES remote DEPENDS stripecast_media CURL::libcurl)
 stripecast_add_library(ingest_transcode DIRECTORIES transcode DEPENDS stripecast_media)

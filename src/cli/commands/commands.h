@@ -71,11 +71,17 @@ inline void AddPathArguments(CLI::App& app, std::vector<std::string>& paths, con
       ->option_text("...");
 }
 
+inline void AddS3Option(CLI::App& app, std::string& config_path) {
+  app.add_option("--s3-config", config_path, "A TOML file with the endpoint and credentials for s3:// [AWS_* variables]")
+      ->type_name("FILE");
+}
+
 void AddClusterCommands(CLI::App& app, CommandContext& context);
 void AddStatusCommands(CLI::App& app, CommandContext& context);
 void AddIngestCommand(CLI::App& app, CommandContext& context);
 void AddPlayCommand(CLI::App& app, CommandContext& context);
 void AddExportCommand(CLI::App& app, CommandContext& context);
+void AddBackupCommands(CLI::App& app, CommandContext& context);
 void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddPreparationCommands(CLI::App& titles, CommandContext& context);

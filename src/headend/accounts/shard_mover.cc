@@ -12,34 +12,18 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kSpreadRetryDelay = 5s;
 constexpr Duration kFenceTimeout = 2s;
-constexpr Duration kPageTimeout = 30s;
-// A cursor of ScanStreams is a bucket, which is the first 12 bits of a key.
-constexpr int kBucketShift = 52;
-constexpr uint32_t kEndCursor = 4096;
 // A rebuilt entry goes to a random bucket, whose file a node rewrites for each request. Large batches share that cost.
 constexpr size_t kBatchRecordCount = 100'000;
-constexpr int kRequestRecordCount = 2000;
-constexpr size_t kRequestBucketCount = 64;
 
 StreamId GetMarkId(const proto::GroupConfig& config) {
   return DeriveRecordId(fmt::format("move of shards {}", config.group_id()));
 }
-
-uint32_t GetBucket(StreamId key) { return std::to_underlying(key) >> kBucketShift; }
 
 proto::AccessShards MakeSyncedWrite(proto::StreamRecord record) {
   proto::AccessShards request;
   *request.add_records() = std::move(record);
   request.set_durability(proto::AccessShards::SYNCED);
   return request;
-}
-
-template <typename Response>
-Task<Response> CallNode(StreamContext context, const proto::SlotAssignment& node,
-                        const google::protobuf::MessageLite& request, Duration timeout) {
-  return CallAsync<Response>([&](Completion<Response> done) {
-    context.rpc_client.Call<Response>(node.internal_address(), request, timeout, std::move(done));
-  });
 }
 
 }  // namespace
@@ -71,15 +55,12 @@ Task<> ShardMover::MoveShards(const ShardTable& table) {
   const auto has_finished = co_await HasFinishedMove(context_, shards_, group_, table.map().version());
   if (!has_finished) co_return ForwardError(has_finished);
   if (*has_finished) co_return {};
-  proto::ScanStreams request;
-  request.set_group_id(GetGroup().config.group_id());
-  request.set_max_age_ms(kRevocationRetention / 1ms);
-  request.set_requires_current(true);
+  std::vector<ShardIndex> moved_shards;
   for (ShardIndex shard = 0; shard < kShardCount && !table.map().is_rebuilding(); ++shard) {
-    if (!table.ListMoveTargets(group_, shard).empty()) request.add_shards(shard);
+    if (!table.ListMoveTargets(group_, shard).empty()) moved_shards.push_back(shard);
   }
-  if (table.map().is_rebuilding() || !request.shards().empty()) {
-    const Result<> copied = co_await CopyRecords(table, request);
+  if (table.map().is_rebuilding() || !moved_shards.empty()) {
+    const Result<> copied = co_await CopyRecords(table, moved_shards);
     if (!copied) co_return copied;
   }
   proto::ShardMap mark;
@@ -105,38 +86,23 @@ Task<std::vector<SlotIndex>> ShardMover::FenceNodes(const ShardTable& table) {
   co_return slots;
 }
 
-Task<> ShardMover::CopyRecords(const ShardTable& table, proto::ScanStreams request) {
+Task<> ShardMover::CopyRecords(const ShardTable& table, const std::vector<ShardIndex>& moved_shards) {
   const proto::GroupConfig config = GetGroup().config;
   const auto slots = co_await FenceNodes(table);
-  std::map<SlotIndex, uint32_t> cursors;
-  for (const SlotIndex slot : *slots) cursors[slot] = 0;
-  StreamRecordMap records;  // Those from the lowest cursor on, of which a node may have another copy.
+  GroupScan scan(context_, config, *slots, /*first_bucket=*/0, moved_shards);
   RecordsByGroup batches;
   size_t batched_count = 0;
-  while (cursors.size() >= GetQuorumPolicy(config).GetReadQuorum() && &table == shards_.table().get()) {
-    // 1. Send the records that every node has passed.
-    const auto slowest = std::ranges::min_element(cursors, {}, [](const auto& entry) { return entry.second; });
-    while (!records.empty() && GetBucket(records.begin()->first) < slowest->second)
-      batched_count += RouteRecord(table, std::move(records.extract(records.begin()).mapped()), batches);
-    if (batched_count >= kBatchRecordCount || slowest->second == kEndCursor) {
-      batched_count = 0;
-      const Result<> sent = co_await SendRecords(table, std::exchange(batches, {}));
-      if (!sent || slowest->second == kEndCursor) co_return sent;
-    }
-
-    // 2. Read the next page of the slowest node.
-    request.set_cursor(slowest->second);
-    const auto page = co_await CallNode<proto::StreamPage>(context_, config.slots(static_cast<int>(slowest->first)),
-                                                           request, kPageTimeout);
-    if (!page) {
-      cursors.erase(slowest);
-      continue;
-    }
-    for (const proto::StreamRecord& record : page->records()) MergeStreamRecord(record, records[GetStreamId(record)]);
-    slowest->second = page->next_cursor() == 0 ? kEndCursor : page->next_cursor();
+  while (scan.next_bucket() < kBucketCount) {
+    auto records = co_await scan.ReadRecords();
+    if (!records) co_return ForwardError(records);
+    if (&table != shards_.table().get()) co_return MakeError(ErrorCode::kUnavailable, "the shard map has changed");
+    for (auto& [key, record] : *records) batched_count += RouteRecord(table, std::move(record), batches);
+    if (batched_count < kBatchRecordCount && scan.next_bucket() < kBucketCount) continue;
+    batched_count = 0;
+    const Result<> sent = co_await ImportRecords(context_, table.map().version(), std::exchange(batches, {}));
+    if (!sent) co_return sent;
   }
-  co_return MakeError(ErrorCode::kUnavailable, "the shard map has changed, or fewer than {} nodes have caught up",
-                      GetQuorumPolicy(config).GetReadQuorum());
+  co_return {};
 }
 
 size_t ShardMover::RouteRecord(const ShardTable& table, proto::StreamRecord record, RecordsByGroup& batches) const {
@@ -157,34 +123,6 @@ size_t ShardMover::RouteRecord(const ShardTable& table, proto::StreamRecord reco
     for (const ShardIndex shard : ListShards(record.ticket())) add_entry(MakeShardEntry(record, shard, is_final));
   }
   return copy_count;
-}
-
-Task<> ShardMover::SendRecords(const ShardTable& table, RecordsByGroup batches) {
-  for (const auto& [target, records] : batches) {
-    for (auto next = records.begin(); next != records.end() && !context_.cluster.IsGroupRemoved(target);) {
-      const GroupView* view = context_.cluster.FindGroup(target);
-      if (view == nullptr) co_return MakeError(ErrorCode::kUnavailable, "this head-end does not know group {}", target);
-      proto::AccessShards request;
-      request.set_group_id(view->config.group_id());
-      request.set_map_version(table.map().version());
-      request.set_durability(proto::AccessShards::IMPORTED);
-      for (std::set<uint32_t> buckets; next != records.end() && request.records_size() < kRequestRecordCount &&
-                                       buckets.size() < kRequestBucketCount;
-           ++next) {
-        buckets.insert(GetBucket(next->first));
-        *request.add_records() = next->second;
-      }
-      // Imported records get no hints, so every node of a group that uses hints must take them.
-      const QuorumPolicy quorums = GetQuorumPolicy(view->config);
-      const uint32_t quorum = quorums.UsesPositionHints() ? view->config.slots_size() : quorums.GetShardWriteQuorum();
-      const auto import = CallAsync([&](Completion<> done) {
-        CallWriteQuorum(context_.rpc_client, view->config, request, kPageTimeout, std::move(done), quorum);
-      });
-      const Result<> imported = co_await import;
-      if (!imported) co_return imported;
-    }
-  }
-  co_return {};
 }
 
 Task<> ShardMover::SpreadRevocations() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "headend/accounts/record_transfer.h"
 #include "headend/accounts/shard_client.h"
 
 namespace stripecast {
@@ -17,16 +18,14 @@ class ShardMover {
       : context_(context), shards_(shards), group_(group) {}
 
  private:
-  using RecordsByGroup = std::map<GroupIndex, StreamRecordMap>;
-
   Task<> FollowMaps();
   Task<> MoveShards(const ShardTable& table);
   // Returns the slots whose nodes have stored the map.
   Task<std::vector<SlotIndex>> FenceNodes(const ShardTable& table);
-  Task<> CopyRecords(const ShardTable& table, proto::ScanStreams request);
+  // With empty `moved_shards`, it reads all records.
+  Task<> CopyRecords(const ShardTable& table, const std::vector<ShardIndex>& moved_shards);
   // Adds what the merged `record` of this group contributes to the next holders. Returns the number of copies.
   size_t RouteRecord(const ShardTable& table, proto::StreamRecord record, RecordsByGroup& batches) const;
-  Task<> SendRecords(const ShardTable& table, RecordsByGroup batches);
   // Sends the group's revocations to their shards' other holders, which may have been restored from a backup.
   Task<> SpreadRevocations();
   [[nodiscard]] const GroupView& GetGroup() const { return *context_.cluster.FindGroup(group_); }

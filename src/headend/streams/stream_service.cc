@@ -1,6 +1,7 @@
 #include "headend/streams/stream_service.h"
 
 #include "headend/accounts/account_routes.h"
+#include "headend/accounts/position_backup_routes.h"
 #include "headend/accounts/revocation_backup_routes.h"
 #include "headend/accounts/shard_balancer.h"
 #include "headend/accounts/shard_mover.h"
@@ -88,6 +89,7 @@ class StreamServiceImpl final : public StreamService {
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_, registry_, accounts_, peers_),
         account_routes_(headend, context_, router_, accounts_),
+        position_routes_(headend, context_, shards_, router_),
         backup_routes_(headend, context_, shards_, registry_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
@@ -179,6 +181,7 @@ class StreamServiceImpl final : public StreamService {
   StreamLimiter limiter_{context_, shards_, router_, peers_};
   StreamRoutes routes_;
   AccountRoutes account_routes_;
+  PositionBackupRoutes position_routes_;
   RevocationBackupRoutes backup_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
   Task<> hint_deletion_ = DeleteHintsOfRemovedGroups(context_, store_);

@@ -5,11 +5,40 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstring>
+#include <map>
 #include <mutex>
 
 #include "base/sha256.h"
 
 namespace stripecast {
+namespace {
+
+std::mutex virtual_file_mutex;
+std::map<std::string, std::weak_ptr<VirtualFile>> virtual_files;  // By path.
+
+Result<uint64_t> MeasureFile(const std::filesystem::path& path) {
+  if (const auto file = FindVirtualFile(path)) return file->size();
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error) && !error) {
+    return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");
+  }
+  const uint64_t file_size = std::filesystem::file_size(path, error);
+  if (error) return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", error.message());
+  return file_size;
+}
+
+}  // namespace
+
+void RegisterVirtualFile(const std::string& path, const std::shared_ptr<VirtualFile>& file) {
+  const std::lock_guard lock(virtual_file_mutex);
+  virtual_files[path] = file;
+}
+
+std::shared_ptr<VirtualFile> FindVirtualFile(const std::string& path) {
+  const std::lock_guard lock(virtual_file_mutex);
+  const auto entry = virtual_files.find(path);
+  return entry == virtual_files.end() ? nullptr : entry->second.lock();
+}
 
 struct InputFile::State {
   // Only the last file stays open, because a package can have more segments than a process has descriptors.
@@ -24,9 +53,25 @@ struct InputFile::State {
     return open_file;
   }
 
+  Result<> ReadFile(const std::string& path, uint64_t offset, MutableByteSpan destination) {
+    const auto file = OpenFile(path);
+    if (!file) return ForwardError(file);
+    while (!destination.empty()) {
+      const ssize_t count = pread(fileno(file->get()), destination.data(), destination.size(), static_cast<off_t>(offset));
+      if (count <= 0) {
+        return MakeError(ErrorCode::kInvalidArgument, "{}",
+                         count == 0 ? "it was truncated after it was opened" : std::strerror(errno));
+      }
+      offset += count;
+      destination = destination.subspan(count);
+    }
+    return {};
+  }
+
   struct LocatedRange {
     uint64_t end_offset = 0;  // In the concatenation.
     const FileRange* range = nullptr;
+    std::shared_ptr<VirtualFile> virtual_file;  // Null for a regular file.
   };
 
   std::vector<SharedRanges> lists;
@@ -38,13 +83,9 @@ struct InputFile::State {
 };
 
 Result<uint64_t> MeasureRange(const FileRange& range) {
-  std::error_code error;
-  const std::filesystem::path path = range.path;
-  if (!std::filesystem::is_regular_file(path, error) && !error) {
-    return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");
-  }
-  const uint64_t file_size = std::filesystem::file_size(path, error);
-  if (error) return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", error.message());
+  const Result<uint64_t> measured = MeasureFile(range.path);
+  if (!measured) return measured;
+  const uint64_t file_size = *measured;
   if (range.offset > file_size || range.size > file_size - range.offset) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} is truncated: it has {} bytes, but a segment of {} bytes starts at byte {}", range.path,
@@ -61,8 +102,9 @@ Result<InputFile> InputFile::Concatenate(std::span<const SharedRanges> lists) {
     for (const FileRange& range : *list) {
       const Result<uint64_t> size = MeasureRange(range);
       if (!size) return ForwardError(size);
+      input.state_->ranges.push_back({input.size_ += *size, &range, FindVirtualFile(range.path)});
+      if (input.state_->ranges.back().virtual_file) continue;
       if (const auto opened = input.state_->OpenFile(range.path); !opened) return ForwardError(opened);
-      input.state_->ranges.push_back({input.size_ += *size, &range});
     }
   }
   return input;
@@ -104,16 +146,14 @@ Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const
       std::ranges::fill(destination, 0);
       break;
     }
-    const auto file = state_->OpenFile(located->range->path);
-    if (!file) return ForwardError(file);
     const uint64_t range_position = position - (located == state_->ranges.begin() ? 0 : located[-1].end_offset);
-    const ssize_t count =
-        pread(fileno(file->get()), destination.data(), std::min(destination.size(), located->end_offset - position),
-              static_cast<off_t>(located->range->offset + range_position));
-    if (count <= 0) {
-      return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset,
-                       count == 0 ? "it was truncated after it was opened" : std::strerror(errno));
-    }
+    const uint64_t count = std::min(destination.size(), located->end_offset - position);
+    const uint64_t file_offset = located->range->offset + range_position;
+    const Result<> read = located->virtual_file
+                              ? located->virtual_file->ReadInto(file_offset, destination.first(count))
+                              : state_->ReadFile(located->range->path, file_offset, destination.first(count));
+    if (!read)
+      return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset, read.error().message);
     offset += count;
     destination = destination.subspan(count);
   }

@@ -28,7 +28,21 @@ inline SharedRanges ShareRanges(std::vector<FileRange> ranges) {
   return std::make_shared<const std::vector<FileRange>>(std::move(ranges));
 }
 
-// Returns the size of `range`. Fails unless it is inside a regular file.
+// A file that is not in the file system, such as one on a server. Thread-safe.
+class VirtualFile {
+ public:
+  virtual ~VirtualFile() = default;
+  [[nodiscard]] virtual uint64_t size() const = 0;
+  // Fills all of `destination`, which must end inside the file.
+  virtual Result<> ReadInto(uint64_t offset, MutableByteSpan destination) = 0;
+};
+
+// Makes `path` name `file` in each FileRange of this process, for as long as `file` has another owner.
+void RegisterVirtualFile(const std::string& path, const std::shared_ptr<VirtualFile>& file);
+// Returns null if `path` names none.
+std::shared_ptr<VirtualFile> FindVirtualFile(const std::string& path);
+
+// Returns the size of `range`. Fails unless it is inside a regular or virtual file.
 Result<uint64_t> MeasureRange(const FileRange& range);
 
 // A regular file, or the concatenation of ranges of such files, open for reading. Copies share one descriptor.

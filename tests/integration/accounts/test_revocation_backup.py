@@ -1,8 +1,6 @@
 """A cluster that is rebuilt from its keys and a backup refuses the URLs that were revoked before the backup."""
 
-import shutil
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -10,21 +8,7 @@ from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
-
-
-def sign_url(cluster: LocalCluster, **fields: str) -> Any:
-    return cluster.request("POST", "/v1/urls", {"title": "film", **fields}).json
-
-
-def open_url(cluster: LocalCluster, url: Any) -> int:
-    return cluster.request("GET", cluster.gateway_url + url["hls_path"], role=None).status
-
-
-def rebuild_cluster(start_cluster: StartCluster, lost: LocalCluster, **flags: float) -> LocalCluster:
-    """Stops `lost`, and starts an empty cluster with its keys."""
-    lost.down()
-    shutil.copytree(lost.directory / "secrets", lost.directory.with_name("cluster-1") / "secrets")
-    return start_cluster(group_size=3, spares=0, **flags)
+from tests.support.rebuilt_cluster import open_url, rebuild_cluster, sign_url
 
 
 @pytest.fixture

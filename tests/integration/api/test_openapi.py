@@ -75,4 +75,6 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
     check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
     check_call("POST", "/v1/catalog/restore")
     check_call("DELETE", "/v1/accounts/{account}/streams")
+    batch = check_call("GET", "/v1/positions")["batch"]
+    check_call("POST", "/v1/positions", {"batch": batch, "import_id": 1 << 52, "is_for_shards": False})
     check_call("POST", "/v1/revocations", check_call("GET", "/v1/revocations"))

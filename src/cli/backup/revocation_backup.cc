@@ -1,4 +1,4 @@
-#include "cli/commands/revocation_backup.h"
+#include "cli/backup/revocation_backup.h"
 
 #include <map>
 

@@ -1,0 +1,36 @@
+// The names and contents of the objects of a library's backup. See docs/formats/backup.md.
+#pragma once
+
+#include <vector>
+
+#include "cli/backup/backup_store.h"
+#include "cli/backup/snapshot.pb.h"
+#include "protocol/catalog.pb.h"
+
+namespace stripecast {
+
+using Snapshot = proto::LibrarySnapshot;
+
+// Returns the key of the title's backup file. It is equal for two versions, also of different clusters, if they have
+// the same name, renditions and stored bytes.
+std::string MakeTitleKey(const proto::TitleInfo& title);
+// Returns the key under which `bytes` are stored in `directory`.
+std::string MakeContentKey(std::string_view directory, std::string_view bytes, std::string_view extension = "");
+
+// Returns the keys of the snapshots among `objects`, by number.
+std::map<uint32_t, std::string> FindSnapshotKeys(const ObjectSizes& objects);
+// Throws if the snapshot is damaged or of a later format.
+Snapshot ReadSnapshot(BackupStore& store, const std::string& key);
+void WriteSnapshot(BackupStore& store, uint32_t number, Snapshot snapshot);
+
+// Throws unless `objects` has `object` with its size.
+void CheckObjectSize(const ObjectSizes& objects, const Snapshot::Object& object);
+// Returns the bytes of an object that MakeContentKey has named. Throws if they do not match that name.
+std::string ReadVerifiedObject(BackupStore& store, const std::string& key);
+// Opens a title's backup file. Throws unless its records are intact and describe the title that `key` stands for.
+OpenedObject OpenTitleObject(BackupStore& store, const std::string& key);
+
+// Deletes all but the last `kept_count` snapshots, and every object that those do not need. Returns the deleted bytes.
+uint64_t PruneSnapshots(BackupStore& store, size_t kept_count);
+
+}  // namespace stripecast

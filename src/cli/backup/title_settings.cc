@@ -1,0 +1,59 @@
+#include "cli/backup/title_settings.h"
+
+#include "io/http/http.h"
+
+namespace stripecast {
+namespace {
+
+// A route below /v1/titles/NAME/ whose PUT takes `fields` as its GET returns them. A field of 0 is not set.
+struct TitleSetting {
+  std::string route;
+  std::vector<std::string> fields;
+  bool precedes_title = false;
+};
+
+const std::vector<TitleSetting> kTitleSettings = {{"preparation", {"viewers", "replicas"}}};
+
+Task<Json> CallRoute(HeadendClient& headends, const std::string& name, const std::string& route, Json body) {
+  ApiRequest request{.method = body.is_null() ? "GET" : "PUT",
+                     .target = fmt::format("/v1/titles/{}/{}", EncodeUrlComponent(name), route),
+                     .is_command = !body.is_null()};
+  request.body = std::move(body);
+  return CallAsync<Json>([&](Completion<Json> done) { headends.Call(std::move(request), std::move(done)); });
+}
+
+}  // namespace
+
+Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title) {
+  for (const TitleSetting& setting : kTitleSettings) {
+    if (setting.route == "preparation" && !is_prepared) continue;  // Its GET asks every group.
+    const auto response = co_await CallRoute(headends, title.name(), setting.route, Json());
+    if (!response) co_return ForwardError(response);
+    Json body;
+    for (const std::string& field : setting.fields) {
+      if (response->at(field) != 0) body[field] = response->at(field);
+    }
+    if (body.is_null()) continue;
+    proto::LibrarySnapshot::Setting& stored = *title.add_settings();
+    stored.set_route(setting.route);
+    stored.set_body(SerializeJson(body));
+  }
+  co_return {};
+}
+
+Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title) {
+  for (const proto::LibrarySnapshot::Setting& stored : title.settings()) {
+    const auto setting = std::ranges::find(kTitleSettings, stored.route(), &TitleSetting::route);
+    Json body = Json::parse(stored.body(), nullptr, /*allow_exceptions=*/false);
+    if (setting == kTitleSettings.end() || !body.is_object()) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "the setting \"{}\" is unknown; a later version needs an upgrade",
+                          stored.route());
+    }
+    if (setting->precedes_title != precedes_title) continue;
+    const auto response = co_await CallRoute(headends, title.name(), stored.route(), std::move(body));
+    if (!response) co_return ForwardError(response);
+  }
+  co_return {};
+}
+
+}  // namespace stripecast

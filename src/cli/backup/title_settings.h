@@ -1,0 +1,15 @@
+// What operators set for a title through the API, apart from its tracks.
+#pragma once
+
+#include "base/task.h"
+#include "cli/backup/snapshot.pb.h"
+#include "client/api/headend_client.h"
+
+namespace stripecast {
+
+// Stores the settings of the title that differ from their defaults in `title`, which must outlive the task.
+Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title);
+// Restores those settings of `title` that must be set before it is published, or else the others.
+Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title);
+
+}  // namespace stripecast

@@ -1,0 +1,206 @@
+#include "headend/accounts/position_backup_routes.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include "base/task_completion.h"
+#include "headend/accounts/account_streams.h"
+#include "headend/accounts/position_backup.pb.h"
+#include "headend/accounts/record_transfer.h"
+#include "headend/accounts/shard_entry.h"
+#include "headend/admission/replica_choice.h"
+
+namespace stripecast {
+namespace {
+
+// A page ends at the first bucket after this many requests to nodes.
+constexpr int kPageRequestCount = 256;
+
+std::vector<SlotIndex> ListUnsuspectedSlots(const GroupView& group) {
+  std::vector<SlotIndex> slots;
+  for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+    if (!HasSlot(group.suspected_slots, slot)) slots.push_back(slot);
+  }
+  return slots;
+}
+
+// `groups` lets the client notice a removal between two pages, which may move records into a group that it has read.
+Result<Json> MakePage(const ClusterView& cluster, const proto::PositionBatch& batch, uint64_t next_cursor) {
+  Json page = {{"batch", absl::Base64Escape(batch.SerializeAsString())}, {"groups", Json::array()}};
+  for (const auto& [index, group] : cluster.GetGroups()) page["groups"].push_back(index);
+  const bool is_last = cluster.GetGroups().lower_bound(next_cursor / kBucketCount) == cluster.GetGroups().end();
+  page["next_cursor"] = is_last ? 0 : next_cursor;
+  return Result<Json>(std::in_place, std::move(page));
+}
+
+Result<proto::PositionBatch> ParseBatch(const ApiCall& call) {
+  const auto text = call.GetField<std::string>("batch");
+  if (!text) return ForwardError(text);
+  const auto is_stream = [](const proto::StreamRecord& record) {
+    return GetStreamId(record) > kShardMapId && record.ticket().resume_epoch() != 0 && !record.has_shard_entry() &&
+           !record.has_shard_map() && !IsLinkRevocation(record);
+  };
+  proto::PositionBatch batch;
+  std::string bytes;
+  if (absl::Base64Unescape(*text, &bytes) && batch.ParseFromString(bytes) &&
+      std::ranges::all_of(batch.records(), is_stream)) {
+    return batch;
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "\"batch\" is not a batch of streams as GET /v1/positions returns it");
+}
+
+// Returns the group at which a request for the stream looks first.
+GroupIndex ChooseGroup(const ClusterView& cluster, const ShardTable& table, StreamId id) {
+  const GroupIndex group = GetHomeGroup(id).value_or(table.ListHolders(GetStreamShard(id)).front());
+  return ResolveGroup(cluster, group)->config.group();
+}
+
+}  // namespace
+
+proto::StreamRecord MakeRestoredRecord(proto::StreamRecord saved, const proto::TitleInfo& version, GroupIndex group) {
+  proto::Ticket& ticket = *saved.mutable_ticket();
+  const PositionVersion position_version = GetPositionVersion(saved);
+  const uint64_t epoch = std::max<uint64_t>(ticket.resume_epoch() - 1, 1);
+  saved.mutable_viewer()->set_start_epoch(GetStartEpoch(saved));
+  saved.mutable_viewer()->clear_ticket_epoch();
+  saved.mutable_viewer()->clear_move_origin();
+  ticket.set_resume_epoch(epoch);
+  saved.set_released_epoch(epoch);
+  saved.set_viewer_epoch(std::min(saved.viewer_epoch(), epoch));
+  SetPositionVersion(position_version, saved);
+  saved.clear_viewing();  // The streams of deleted titles are not restored, so totals would be too low.
+  saved.clear_is_pointer();
+  saved.clear_may_be_stale();
+
+  ticket.set_group(group);
+  ticket.set_title_id(version.title_id());
+  ticket.set_title_version(version.version());
+  if (std::cmp_greater_equal(ticket.rendition(), version.renditions_size())) ticket.set_rendition(0);
+  ticket.clear_replica_id();
+  ticket.clear_audio_replica_id();
+  ticket.clear_seed();
+  ticket.clear_lower_renditions();
+  ticket.clear_track_revision();
+  ticket.clear_track_mask();
+  return saved;
+}
+
+PositionBackupRoutes::PositionBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards,
+                                           StreamRouter& router)
+    : context_(context), shards_(shards), router_(router) {
+  const auto add_route = [&](const char* method, const ApiEndpoint& endpoint, auto handler) {
+    headend.api.AddRoute(method, endpoint, Role::kAdmin, [handler, this](const ApiCall& call) {
+      calls_.AddTask(ReportCompletion(std::invoke(handler, this, call), [call](Result<Json> response) {
+        response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
+      }));
+    });
+  };
+  add_route("GET", {"/v1/positions", {}, {"cursor"}}, &PositionBackupRoutes::ListPositions);
+  add_route("POST", {"/v1/positions", {"batch", "import_id", "is_for_shards"}},
+            &PositionBackupRoutes::RestorePositions);
+}
+
+std::optional<proto::StreamRecord> PositionBackupRoutes::SelectRecord(GroupIndex group,
+                                                                      proto::StreamRecord stored) const {
+  const GroupIndex holder = stored.ticket().group();
+  if (stored.ticket().resume_epoch() == 0) return std::nullopt;
+  // Only the account shards have the streams of an abandoned group.
+  if (IsShardCopy(stored) && IsGroupAbandoned(context_.cluster, holder)) return RestoreStreamRecord(std::move(stored));
+  if (stored.has_shard_entry() || IsPositionLost(context_.cluster, stored)) return std::nullopt;
+  return holder == group || context_.cluster.IsGroupRemoved(holder) ? std::optional(std::move(stored)) : std::nullopt;
+}
+
+// A cursor is a group's index times kBucketCount, plus a bucket.
+Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
+  uint32_t cursor = 0;
+  if (const std::string text = call.GetParameter("cursor"); !text.empty() && !absl::SimpleAtoi(text, &cursor))
+    co_return MakeError(ErrorCode::kInvalidArgument, "the parameter \"cursor\" must be the next_cursor of a page");
+  const Result<> confirmed = co_await router_.ConfirmCatalog();
+  if (!confirmed) co_return ForwardError(confirmed);
+  proto::PositionBatch batch;
+  const auto next = context_.cluster.GetGroups().lower_bound(cursor / kBucketCount);
+  if (next == context_.cluster.GetGroups().end()) co_return MakePage(context_.cluster, batch, cursor);
+  const GroupIndex group = next->first;
+  const uint32_t first_bucket = std::max(cursor, group * kBucketCount) % kBucketCount;
+  GroupScan scan(context_, next->second.config, ListUnsuspectedSlots(next->second), first_bucket);
+
+  std::set<uint64_t> title_ids;
+  for (int count = 0; scan.next_bucket() < kBucketCount; ++count) {
+    if (count >= kPageRequestCount && scan.next_bucket() > first_bucket) break;
+    auto records = co_await scan.ReadRecords();
+    if (!records) co_return ForwardError(records);
+    for (auto& [key, stored] : *records) {
+      std::optional<proto::StreamRecord> record = SelectRecord(group, std::move(stored));
+      if (!record) continue;
+      const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record->ticket().title_id()});
+      if (title == nullptr || GetNamedVersion(*title) == 0 || IsOfDeletedFilm(*title, record->ticket())) continue;
+      record->set_position_us(LimitToCurrentVersion(*title, *record).count());
+      if (GetStartEpoch(*record) <= title->rights().revocation_epoch()) record->set_is_revoked(true);
+      *batch.add_records() = std::move(*record);
+      if (!title_ids.insert(title->title_id()).second) continue;
+      proto::PositionBatch::Title& entry = *batch.add_titles();
+      entry.set_title_id(title->title_id());
+      entry.set_name(title->name());
+    }
+  }
+  co_return MakePage(context_.cluster, batch, (group * kBucketCount) + scan.next_bucket());
+}
+
+// The records and their copies in the shards have unrelated buckets. Separate requests let the client sort each kind,
+// so that a node rewrites each file once.
+Task<Json> PositionBackupRoutes::RestorePositions(ApiCall call) {
+  const auto batch = ParseBatch(call);
+  const auto import_id = call.GetField<uint64_t>("import_id");
+  const auto is_for_shards = call.GetField<bool>("is_for_shards");
+  if (!batch) co_return ForwardError(batch);
+  if (!import_id) co_return ForwardError(import_id);
+  if (!is_for_shards) co_return ForwardError(is_for_shards);
+  Result<> result = co_await router_.ConfirmCatalog();
+  if (!result) co_return ForwardError(result);
+  co_await shards_.WaitForMap(ShardConsistency::kAllWrites);
+  const std::shared_ptr<const ShardTable> table = shards_.table();
+  if (table == nullptr || table->map().is_rebuilding() || context_.cluster.GetGroups().empty())
+    co_return MakeError(ErrorCode::kUnavailable, "the account shards are being built, which needs every group; retry");
+
+  // 1. Assign each record to a title and to its groups.
+  std::map<uint64_t, const proto::TitleInfo*> versions;
+  for (const proto::PositionBatch::Title& entry : batch->titles()) {
+    if (const proto::TitleRecord* title = context_.catalog.FindByName(entry.name()))
+      versions[entry.title_id()] = FindCurrentVersion(*title);
+  }
+  RecordsByGroup batches;
+  size_t restored_count = 0;
+  for (const proto::StreamRecord& saved : batch->records()) {
+    const proto::TitleInfo* version = versions[saved.ticket().title_id()];
+    if (version == nullptr || context_.loop.GetWallTime() - GetUpdateTime(saved) > kPositionRetention) continue;
+    ++restored_count;
+    const StreamId id = GetStreamId(saved);
+    const GroupIndex group = ChooseGroup(context_.cluster, *table, id);
+    const proto::StreamRecord record = MakeRestoredRecord(saved, *version, group);
+    if (!*is_for_shards) {
+      MergeStreamRecord(record, batches[group][id]);
+      continue;
+    }
+    for (const ShardIndex shard : ListShards(record.ticket())) {
+      const proto::StreamRecord entry = MakeShardEntry(record, shard, /*is_final=*/true);
+      for (const GroupIndex holder : table->ListHolders(shard))
+        MergeStreamRecord(entry, batches[holder][GetStreamId(entry)]);
+    }
+  }
+
+  // 2. Store them. A move of shards that has scanned a group before that has left its map there.
+  std::vector<GroupIndex> groups;
+  for (const auto& [group, records] : batches) groups.push_back(group);
+  result = co_await ImportRecords(context_, *import_id, std::move(batches));
+  if (!result) co_return ForwardError(result);
+  for (const GroupIndex group : groups) {
+    const auto read = co_await shards_.AccessGroup(group, proto::AccessShards());
+    if (!read) co_return ForwardError(read);
+  }
+  if (table != shards_.table()) co_return MakeError(ErrorCode::kUnavailable, "the shard map has just changed; retry");
+  Json response;
+  response["restored_count"] = restored_count;
+  co_return Result<Json>(std::in_place, std::move(response));
+}
+
+}  // namespace stripecast

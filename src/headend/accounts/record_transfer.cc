@@ -1,0 +1,83 @@
+#include "headend/accounts/record_transfer.h"
+
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kPageTimeout = 30s;
+constexpr int kRequestRecordCount = 2000;
+constexpr size_t kRequestBucketCount = 64;
+// A node returns its recently changed records of this many buckets with the first of them.
+constexpr uint32_t kBucketsPerRecentFile = 256;
+
+auto FindSlowestNode(std::map<SlotIndex, uint32_t>& cursors) {
+  return std::ranges::min_element(cursors, {}, [](const auto& entry) { return entry.second; });
+}
+
+}  // namespace
+
+GroupScan::GroupScan(StreamContext context, const proto::GroupConfig& config, std::span<const SlotIndex> slots,
+                     uint32_t first_bucket, std::span<const ShardIndex> shards)
+    : context_(context), config_(config), next_bucket_(first_bucket) {
+  request_.set_group_id(config.group_id());
+  request_.set_max_age_ms(kRevocationRetention / 1ms);
+  request_.set_requires_current(true);
+  request_.mutable_shards()->Add(shards.begin(), shards.end());
+  for (const SlotIndex slot : slots) cursors_[slot] = first_bucket - (first_bucket % kBucketsPerRecentFile);
+}
+
+Task<StreamRecordMap> GroupScan::ReadRecords() {
+  if (const auto slowest = FindSlowestNode(cursors_); slowest != cursors_.end()) {
+    request_.set_cursor(slowest->second);
+    const proto::SlotAssignment& node = config_.slots(static_cast<int>(slowest->first));
+    const auto page = co_await CallNode<proto::StreamPage>(context_, node, request_, kPageTimeout);
+    if (page) {
+      for (const proto::StreamRecord& record : page->records()) {
+        if (GetKeyBucket(GetStreamId(record)) >= next_bucket_) MergeStreamRecord(record, records_[GetStreamId(record)]);
+      }
+      slowest->second = std::max(next_bucket_, page->next_cursor() == 0 ? kBucketCount : page->next_cursor());
+    } else {
+      cursors_.erase(slowest);
+    }
+  }
+  if (const uint32_t quorum = GetQuorumPolicy(config_).GetReadQuorum(); cursors_.size() < quorum) {
+    co_return MakeError(ErrorCode::kUnavailable, "fewer than {} nodes of group {} answer and have caught up", quorum,
+                        config_.group());
+  }
+  next_bucket_ = std::max(next_bucket_, FindSlowestNode(cursors_)->second);
+  StreamRecordMap passed;
+  while (!records_.empty() && GetKeyBucket(records_.begin()->first) < next_bucket_)
+    passed.insert(passed.end(), records_.extract(records_.begin()));
+  co_return passed;
+}
+
+Task<> ImportRecords(StreamContext context, uint64_t import_id, RecordsByGroup batches) {
+  for (const auto& [target, records] : batches) {
+    for (auto next = records.begin(); next != records.end() && !context.cluster.IsGroupRemoved(target);) {
+      const GroupView* view = context.cluster.FindGroup(target);
+      if (view == nullptr) co_return MakeError(ErrorCode::kUnavailable, "this head-end does not know group {}", target);
+      proto::AccessShards request;
+      request.set_group_id(view->config.group_id());
+      request.set_map_version(import_id);
+      request.set_durability(proto::AccessShards::IMPORTED);
+      for (std::set<uint32_t> buckets; next != records.end() && request.records_size() < kRequestRecordCount &&
+                                       buckets.size() < kRequestBucketCount;
+           ++next) {
+        buckets.insert(GetKeyBucket(next->first));
+        *request.add_records() = next->second;
+      }
+      // Imported records get no hints, so every node of a group that uses hints must take them.
+      const QuorumPolicy quorums = GetQuorumPolicy(view->config);
+      const uint32_t quorum = quorums.UsesPositionHints() ? view->config.slots_size() : quorums.GetShardWriteQuorum();
+      const auto import = CallAsync([&](Completion<> done) {
+        CallWriteQuorum(context.rpc_client, view->config, request, kPageTimeout, std::move(done), quorum);
+      });
+      const Result<> imported = co_await import;
+      if (!imported) co_return imported;
+    }
+  }
+  co_return {};
+}
+
+}  // namespace stripecast

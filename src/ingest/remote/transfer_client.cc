@@ -1,0 +1,160 @@
+#include "ingest/remote/transfer_client.h"
+
+#include <absl/strings/ascii.h>
+#include <curl/curl.h>
+#include <libxml/parser.h>
+
+#include <thread>
+
+#include "base/exceptions.h"
+#include "base/sha256.h"
+#include "base/time.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kMaxAttemptCount = 7;
+constexpr Duration kFirstRetryDelay = 250ms;
+constexpr long kConnectTimeoutSeconds = 10;
+constexpr long kStallTimeoutSeconds = 60;
+constexpr long kBufferSize = 512 << 10;
+constexpr long kMaxRedirectCount = 5;
+
+struct BodySink {
+  std::string& body;
+  size_t max_size = 0;
+  bool is_cut_off = false;
+};
+
+size_t AppendBody(const char* data, size_t /*size*/, size_t count, void* argument) {
+  auto& sink = *static_cast<BodySink*>(argument);
+  sink.is_cut_off = sink.body.size() + count > sink.max_size;
+  if (sink.is_cut_off) return 0;
+  sink.body.append(data, count);
+  return count;
+}
+
+// A wrong certificate or URL stays wrong.
+bool IsTemporaryFailure(int code, long status) {
+  if (code == CURLE_OK) return status == 408 || status == 429 || (status >= 500 && status != 501);
+  return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE && code != CURLE_URL_MALFORMAT &&
+         code != CURLE_UNSUPPORTED_PROTOCOL && code != CURLE_TOO_MANY_REDIRECTS;
+}
+
+void CollectTexts(const xmlNode* node, std::span<const std::string> path, std::vector<std::string>& texts) {
+  for (; node != nullptr; node = node->next) {
+    if (node->type != XML_ELEMENT_NODE || path.front() != reinterpret_cast<const char*>(node->name)) continue;
+    if (path.size() > 1) {
+      CollectTexts(node->children, path.subspan(1), texts);
+    } else if (xmlChar* text = xmlNodeGetContent(node)) {
+      texts.emplace_back(reinterpret_cast<const char*>(text));
+      xmlFree(text);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> SelectXmlTexts(const std::string& xml, const std::vector<std::string>& path) {
+  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
+      xmlReadMemory(xml.data(), static_cast<int>(xml.size()), nullptr, nullptr,
+                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
+      xmlFreeDoc);
+  std::vector<std::string> texts;
+  if (document) CollectTexts(xmlDocGetRootElement(document.get()), path, texts);
+  return texts;
+}
+
+std::string TransferResponse::GetHeader(const std::string& name) const {
+  const auto header = headers.find(name);
+  return header == headers.end() ? "" : header->second;
+}
+
+std::string TransferResponse::DescribeStatus() const {
+  std::string text = fmt::format("the server answers with status {}", status);
+  for (const char* name : {"Code", "Message"}) {
+    for (const std::string& value : SelectXmlTexts(body, {"Error", name})) text += ": " + value;
+  }
+  return text;
+}
+
+TransferClient::TransferClient(std::optional<S3Options> s3) : s3_(std::move(s3)) {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+  xmlInitParser();
+}
+
+TransferClient::Handle TransferClient::TakeHandle() {
+  const std::lock_guard lock(mutex_);
+  if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+  Handle handle = std::move(idle_handles_.back());
+  idle_handles_.pop_back();
+  return handle;
+}
+
+int TransferClient::AttemptRequest(void* handle, const TransferRequest& request, TransferResponse& response,
+                                   std::string& error) const {
+  std::vector<std::string> headers = request.headers;
+  curl_easy_reset(handle);
+  if (s3_) {
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", s3_->region).c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, s3_->access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, s3_->secret_access_key.c_str());
+    if (!s3_->ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, s3_->ca_file.c_str());
+    // The service refuses a body that differs from this hash.
+    headers.push_back("x-amz-content-sha256: " + ComputeSha256(AsBytes(request.body)));
+    if (!s3_->session_token.empty()) headers.push_back("x-amz-security-token: " + s3_->session_token);
+  } else {
+    curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, 1L);
+    curl_easy_setopt(handle, CURLOPT_MAXREDIRS, kMaxRedirectCount);
+  }
+  if (request.method == "PUT" || request.method == "POST") {
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+    headers.emplace_back("Content-Type: application/octet-stream");
+  }
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr, curl_slist_free_all);
+  for (const std::string& header : headers) header_list.reset(curl_slist_append(header_list.release(), header.c_str()));
+  BodySink sink{response.body, request.max_response_size};
+  std::array<char, CURL_ERROR_SIZE> message{};
+  curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
+  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferSize);
+  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kBufferSize);
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendBody);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &sink);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, message.data());
+  const CURLcode code = curl_easy_perform(handle);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
+  error = message[0] != 0 ? message.data() : curl_easy_strerror(code);
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;)
+    response.headers[absl::AsciiStrToLower(header->name)] = header->value;
+  return sink.is_cut_off ? CURLE_OK : code;
+}
+
+TransferResponse TransferClient::SendRequest(const TransferRequest& request) {
+  Handle handle = TakeHandle();
+  Duration delay = kFirstRetryDelay;
+  for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
+    TransferResponse response;
+    std::string error;
+    const int code = AttemptRequest(handle.get(), request, response, error);
+    if (attempt_count < kMaxAttemptCount && IsTemporaryFailure(code, response.status)) {
+      std::this_thread::sleep_for(delay);
+      continue;
+    }
+    if (code != CURLE_OK) ThrowError("{}", error);
+    const std::lock_guard lock(mutex_);
+    idle_handles_.push_back(std::move(handle));
+    return response;
+  }
+}
+
+}  // namespace stripecast

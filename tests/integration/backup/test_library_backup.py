@@ -1,0 +1,292 @@
+"""`backup` and `restore` with a directory and with a bucket."""
+
+import base64
+import json
+import random
+import re
+import shutil
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.support.api_calls import get_stream, list_account
+from tests.support.backend import Backend
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.local_cluster import LocalCluster
+from tests.support.minio_server import BUCKET, MinioServer, PausingRelay
+from tests.support.polling import wait_until
+from tests.support.programs import REPOSITORY
+from tests.support.rebuilt_cluster import open_url, rebuild_cluster, sign_url
+
+S3_LOCATION = f"s3://{BUCKET}/back up/é+1"
+ODD_NAME = "../series/Amélie & <100%>"
+
+
+@pytest.fixture
+def original(start_cluster: StartCluster, make_film: MakeFilm) -> LocalCluster:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    return cluster
+
+
+def read_library(cluster: LocalCluster) -> dict[str, Any]:
+    return {
+        title["name"]: (title["renditions"], cluster.export_title(title["name"]))
+        for title in cluster.run_json("titles")
+    }
+
+
+def list_files(directory: Path) -> dict[Path, int]:
+    return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
+
+
+def find_title_file(directory: Path, name: str) -> Path:
+    snapshot = json.loads(max(directory.glob("snapshots/*")).read_text())
+    return directory / str(next(title["object"]["key"] for title in snapshot["titles"] if title["name"] == name))
+
+
+def flip_last_bit(path: Path) -> None:
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+
+def run_refused(cluster: LocalCluster, *arguments: object) -> str:
+    result = cluster.run(*arguments, check=False)
+    assert result.returncode == 1, result
+    return result.stderr
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("kind", ["directory", "bucket"])
+def test_restore_gives_the_same_titles_and_a_second_run_copies_nothing(
+    start_cluster: StartCluster,
+    original: LocalCluster,
+    make_film: MakeFilm,
+    tmp_path: Path,
+    request: pytest.FixtureRequest,
+    kind: str,
+) -> None:
+    location = S3_LOCATION if kind == "bucket" and request.getfixturevalue("minio") else tmp_path / "new" / "backup"
+    subtitles = tmp_path / "film.de.srt"
+    subtitles.write_text("1\n00:00:01,000 --> 00:00:02,000\nHallo\n")
+    original.run("ingest", make_film(bitrate_mbit=10), make_film(), "--title", ODD_NAME)  # Over two upload parts.
+    original.run("ingest", REPOSITORY / "tests/integration/ingest/title-0.1.0.stripecast")
+    original.run("titles", "prepare", "film", "--viewers", 3)
+    assert original.run_json("backup", location)["copied_title_count"] == 3
+    again = original.run_json("backup", location, "--verify")
+    assert (again["snapshot"], again["is_unchanged"], again["copied_bytes"]) == (1, True, 0)
+    original.run("tracks", "add", "--", ODD_NAME, subtitles)
+    changed = original.run_json("backup", location, "--keep", 1)
+    assert changed["copied_title_count"] == 1 and changed["deleted_bytes"] > 20e6
+    assert [entry["snapshot"] for entry in original.run_json("backup", location, "--list")] == [2]
+
+    restored = start_cluster(group_size=4, spares=0, gateways=0)
+    assert restored.run_json("restore", location)["restored_title_count"] == 3
+    assert read_library(restored) == read_library(original)
+    assert restored.run_json("tracks", "list", "--", ODD_NAME) == original.run_json("tracks", "list", "--", ODD_NAME)
+    assert restored.list_title_names("--prepared") == ["film"]
+    assert restored.run_json("restore", location)["unchanged_title_count"] == 3
+    assert restored.run_json("backup", location)["copied_title_count"] == 0
+
+
+@pytest.mark.sanitized
+def test_rebuilt_cluster_with_fewer_groups_has_the_positions_and_revocations(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    original = start_cluster(groups=3, group_size=3, spares=0)
+    names = ["film", "second", "third"]
+    for seed, name in enumerate([*names, "deleted"]):
+        original.run("ingest", make_film(seed=seed), "--title", name)
+    backend = Backend(original)
+    expected_positions = {}
+    for index, name in enumerate(names):
+        for fields in ({"account": "17"}, {"account": "18", "idempotency_key": name}, {}):
+            grant = backend.admit(title=name, start_s=4 + 2 * index, **fields).json
+            expected_positions[grant["stream_id"]] = get_stream(original, grant["stream_id"])["position_s"]
+    backend.admit(title="deleted", account="17")
+    original.run("delete", "deleted")
+    revoked_id = backend.admit(title="film", account="19").json["stream_id"]
+    valid_url, revoked_url = sign_url(original, account="17"), sign_url(original, account="19")
+    original.run("accounts", "revoke", "19")
+    report = original.run_json("backup", tmp_path / "backup")
+    assert (report["position_count"], report["revocation_count"]) == (10, 1)
+
+    rebuilt = rebuild_cluster(start_cluster, original, groups=2)
+    assert rebuilt.run_json("restore", tmp_path / "backup")["position_count"] == 10
+    assert rebuilt.run_json("backup", tmp_path / "second-backup")["position_count"] == 10
+    for account in ("17", "18"):
+        streams = list_account(rebuilt, account, "positions")
+        assert [(stream["title"], stream["state"]) for stream in streams] == [(name, "stopped") for name in names[::-1]]
+    backend = Backend(rebuilt)
+    for stream_id, position_s in expected_positions.items():
+        assert position_s >= 2 and get_stream(rebuilt, stream_id)["position_s"] == position_s
+        assert backend.call("POST", stream_id, "resume").status == 200
+    assert backend.call("POST", revoked_id, "resume").status == 403
+    playback = rebuilt.play("--resume", stream_id)
+    playback.wait_for_unit(0)
+    assert playback.unit_indexes[0] == round(position_s / 2)
+    assert (open_url(rebuilt, valid_url), open_url(rebuilt, revoked_url)) == (200, 403)
+
+
+def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
+    original: LocalCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    location = tmp_path / "backup"
+    for name in ("deleted", "replaced"):
+        original.run("ingest", make_film(seed=1), "--title", name)
+    playback = original.play("film", "--account", "17")
+    playback.wait_for_unit(0)
+    original.run("backup", location)
+    original.run("delete", "deleted")
+    original.run("ingest", make_film(seed=2), "--title", "replaced", "--replace")
+    assert 'cannot restore "replaced": the title exists with other content' in run_refused(
+        original, "restore", location
+    )
+    assert original.export_title("deleted") == make_film(seed=1).read_bytes()
+    assert original.export_title("replaced") == make_film(seed=2).read_bytes()
+    assert playback.wait_for_exit() == 0 and len(playback.get_events("admitted")) == 1
+    wait_until(lambda: get_stream(original, playback.stream_id)["position_s"] >= 12, "the last position is stored")
+
+    original.run("backup", location)
+    original.run("restore", location, "--snapshot", 1, "--title", "replaced", "--replace")
+    assert original.export_title("replaced") == make_film(seed=1).read_bytes()
+    original.run("restore", location, "--snapshot", 1)
+    assert get_stream(original, playback.stream_id)["position_s"] >= 12
+
+
+def encode_field(number: int, value: int | bytes, is_fixed: bool = False) -> bytes:
+    """Returns one field in the wire format of Protocol Buffers."""
+
+    def encode_varint(integer: int) -> bytes:
+        return bytes([integer]) if integer < 128 else bytes([integer & 127 | 128]) + encode_varint(integer >> 7)
+
+    if isinstance(value, bytes):
+        return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+    return encode_varint(number << 3 | is_fixed) + (value.to_bytes(8, "little") if is_fixed else encode_varint(value))
+
+
+def store_old_streams(cluster: LocalCluster, stream_ids: list[int], age_s: float) -> int:
+    """Stores stopped streams of "film" at 6 s, each with its id as its account."""
+    time_ms = int(1000 * (time.time() - age_s))
+    batch = encode_field(1, encode_field(1, 7, is_fixed=True) + encode_field(2, b"film"))
+    for stream_id in stream_ids:
+        ticket = encode_field(1, stream_id, is_fixed=True) + encode_field(2, 1000 * time_ms)
+        ticket += encode_field(5, str(stream_id).encode()) + encode_field(6, 7, is_fixed=True)
+        batch += encode_field(2, encode_field(1, ticket) + encode_field(4, 6_100_000) + encode_field(9, time_ms))
+    body = {"batch": base64.b64encode(batch).decode(), "import_id": 1 << 52, "is_for_shards": False}
+    return int(cluster.request("POST", "/v1/positions", body).json["restored_count"])
+
+
+def test_every_archived_position_is_copied_across_pages(
+    start_cluster: StartCluster, original: LocalCluster, tmp_path: Path
+) -> None:
+    generator = random.Random(1)
+    old_ids, recent_ids, expired_ids = ([generator.getrandbits(50) << 14 for _ in range(150)] for _ in range(3))
+    assert store_old_streams(original, old_ids, age_s=10 * 86400) == 150
+    assert store_old_streams(original, recent_ids, age_s=60) == 150
+    assert store_old_streams(original, expired_ids, age_s=40 * 86400) == 0
+    assert original.request("GET", "/v1/positions").json["next_cursor"] != 0
+    assert original.run_json("backup", tmp_path / "backup")["position_count"] == 300
+    assert original.run_json("backup", tmp_path / "backup")["is_unchanged"]
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    restored.run("restore", tmp_path / "backup")
+    for stream_id in old_ids + recent_ids:
+        (stream,) = list_account(restored, stream_id, "positions")
+        assert stream["stream_id"] == f"{stream_id:016x}" and 6 <= stream["position_s"] <= 6.1
+    assert restored.request("POST", "/v1/positions", {"batch": "EgA=", "import_id": 1}).status == 400
+
+
+def test_damaged_backup_is_refused_with_its_cause_and_repaired(
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    location, copy = tmp_path / "backup", tmp_path / "copy"
+    for name in ("flipped", "missing", "swapped", "truncated"):
+        original.run("ingest", make_film(), "--title", name)
+    Backend(original).admit(title="film")
+    original.run("backup", location)
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    assert "there is no snapshot" in run_refused(restored, "restore", copy)
+    for directory in ("snapshots", "revocations"):
+        shutil.copytree(location, copy, dirs_exist_ok=True)
+        flip_last_bit(*copy.glob(f"{directory}/*"))
+        assert re.search(f"{directory}/.* does not have the SHA-256", run_refused(restored, "restore", copy))
+    assert restored.list_title_names() == []
+
+    shutil.copy(find_title_file(location, "flipped"), find_title_file(location, "swapped"))
+    flip_last_bit(find_title_file(location, "flipped"))
+    find_title_file(location, "missing").unlink()
+    find_title_file(location, "truncated").write_bytes(b"stripecast backup 1\n")
+    flip_last_bit(*location.glob("positions/*"))
+    errors = run_refused(restored, "restore", location)
+    for cause in ('flipped".* corrupt', 'missing".* is missing', 'swapped".* another title', 'truncated".* has 20 b'):
+        assert re.search(cause, errors), errors
+    assert "cannot restore the positions" in errors and restored.list_title_names() == ["film"]
+
+    assert original.run_json("backup", location)["copied_title_count"] == 2
+    assert original.run_json("backup", location, "--verify")["copied_title_count"] == 2
+    report = restored.run_json("restore", location)
+    assert (report["restored_title_count"], report["position_count"]) == (4, 1)
+
+
+def test_backup_of_a_failed_or_empty_cluster_loses_nothing(
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    location = tmp_path / "backup"
+    original.run("backup", location)
+    files = list_files(location)
+    empty = start_cluster(group_size=3, spares=0, gateways=0)
+    assert "restore it first" in run_refused(empty, "backup", location, "--keep", 1)
+    (location / "titles" / ".stripecast-0000abcd.tmp").write_text("The partial file of a killed run.")
+    original.run("backup", location)
+    assert list_files(location) == files
+
+    original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
+    for name in ("node-0", "node-1"):
+        for path in (original.directory / "data" / name).rglob("*"):
+            if path.is_file() and path.stat().st_size > 500_000 and "positions" not in path.parts:
+                path.write_bytes(bytes(path.stat().st_size))
+    assert 'cannot back up "film"' in run_refused(original, "backup", location, "--keep", 1)
+    empty.run("restore", location)
+    assert empty.export_title("film") == make_film().read_bytes()
+
+
+@pytest.mark.isolated
+def test_killed_backup_leaves_the_previous_snapshot_and_continues(
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, minio: MinioServer, tmp_path: Path
+) -> None:
+    original.run("backup", S3_LOCATION)
+    original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
+    original.run("ingest", make_film(bitrate_mbit=10), "--title", "large")
+    relay = PausingRelay(minio.port, byte_count=15_000_000)  # Inside the second part of "large".
+    config = tmp_path / "s3.toml"
+    config.write_text(
+        f'endpoint = "http://127.0.0.1:{relay.port}"\naccess_key_id = "{minio.access_key_id}"\n'
+        f'secret_access_key = "{minio.secret_access_key}"\n'
+    )
+    process = original.spawn_cli("backup", S3_LOCATION, "--jobs", 1, "--s3-config", config)
+    assert relay.has_paused.wait(120)
+    process.kill()
+    process.wait()
+    relay.close_connections()
+
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    restored.run("restore", S3_LOCATION)
+    assert restored.list_title_names() == ["film"] and restored.export_title("film") == make_film().read_bytes()
+    assert original.run_json("backup", S3_LOCATION)["copied_title_count"] == 1
+    restored.run("restore", S3_LOCATION, "--replace")
+    assert read_library(restored) == read_library(original)
+
+
+def test_bucket_errors_name_their_cause(
+    original: LocalCluster, minio: MinioServer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert "NoSuchBucket" in run_refused(original, "backup", "s3://absent/backup")
+    assert "names no bucket" in run_refused(original, "backup", "s3://")
+    assert "neither a directory" in run_refused(original, "backup", f"{minio.endpoint}/{BUCKET}")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret")
+    error = run_refused(original, "restore", S3_LOCATION)
+    assert "SignatureDoesNotMatch" in error and "wrong-secret" not in error
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    assert "set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and" in run_refused(original, "backup", S3_LOCATION)
