@@ -34,7 +34,8 @@ class LibraryRestore {
   LibraryRestore(const LibraryJob& job, const RestoreOptions& options) : job_(job), options_(options) {}
 
   RestoreReport Run() {
-    objects_ = WaitForTask(session_, RunBlocking<ObjectSizes>(session_, [store = job_.store] { return store->ListAllObjects(); }));
+    objects_ = WaitForTask(
+        session_, RunBlocking<ObjectSizes>(session_, [store = job_.store] { return store->ListAllObjects(); }));
     const Snapshot snapshot = SelectSnapshot();
     std::vector<const Snapshot::Title*> titles;
     for (const Snapshot::Title& title : snapshot.titles()) {
@@ -116,7 +117,8 @@ class LibraryRestore {
 
   Task<> IngestObject(const Snapshot::Object& object, bool is_replacing, ProgressObserver on_progress) {
     if (const Result<> checked = CatchError([&] { CheckObjectSize(objects_, object); }); !checked) co_return checked;
-    const auto opening = RunBlocking<OpenedTitle>(session_, [store = job_.store, key = object.key()] { return OpenTitle(*store, key); });
+    const auto opening =
+        RunBlocking<OpenedTitle>(session_, [store = job_.store, key = object.key()] { return OpenTitle(*store, key); });
     auto opened = co_await opening;
     if (!opened) co_return ForwardError(opened);
     IngestRequest& request = opened->second;

@@ -14,17 +14,18 @@ constexpr int kBatchRecordCount = 100'000;
 constexpr size_t kMaxRequestBytes = 600 << 10;
 constexpr Duration kPositionCallTimeout = 60s;
 
+using KeyedRecord = std::pair<StreamId, const proto::StreamRecord*>;
 using TitlesById = std::map<uint64_t, const proto::PositionBatch::Title*>;
 
-uint64_t SendRecords(ClientSession& session, std::span<const proto::StreamRecord* const> records,
-                     const TitlesById& titles, uint64_t import_id, bool is_for_shards) {
+uint64_t SendRecords(ClientSession& session, std::span<const KeyedRecord> records, const TitlesById& titles,
+                     uint64_t import_id, bool is_for_shards) {
   uint64_t restored_count = 0;
   for (auto next = records.begin(); next != records.end();) {
     proto::PositionBatch batch;
     std::set<uint64_t> title_ids;
     for (size_t size = 0; next != records.end() && size < kMaxRequestBytes; ++next) {
-      size += (*batch.add_records() = **next).ByteSizeLong();
-      const uint64_t title_id = (*next)->ticket().title_id();
+      size += (*batch.add_records() = *next->second).ByteSizeLong();
+      const uint64_t title_id = next->second->ticket().title_id();
       if (title_ids.insert(title_id).second) size += (*batch.add_titles() = *titles.at(title_id)).ByteSizeLong();
     }
     const Json body = {{"batch", absl::Base64Escape(batch.SerializeAsString())},
@@ -76,14 +77,13 @@ uint64_t RestorePositions(ClientSession& session, const std::string& serialized_
   uint64_t restored_count = 0;
   for (const bool is_for_shards : {false, true}) {
     // A node rewrites one file for each bucket of a request, so the requests follow the order of the keys.
-    std::vector<std::pair<StreamId, const proto::StreamRecord*>> keyed_records;
+    std::vector<KeyedRecord> keyed_records;
     for (const proto::StreamRecord& record : batch.records()) {
       if (!titles.contains(record.ticket().title_id())) continue;
       keyed_records.emplace_back(is_for_shards ? GetStreamId(MakeShardEntry(record, 0)) : GetStreamId(record), &record);
     }
     std::ranges::sort(keyed_records);
-    const auto sorted = std::views::values(keyed_records);
-    restored_count = SendRecords(session, std::vector(sorted.begin(), sorted.end()), titles, import_id, is_for_shards);
+    restored_count = SendRecords(session, keyed_records, titles, import_id, is_for_shards);
   }
   return restored_count;
 }

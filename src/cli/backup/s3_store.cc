@@ -18,8 +18,9 @@ struct S3Resource {
   // Throws unless the request succeeds.
   [[nodiscard]] TransferResponse SendRequest(const std::string& method, const std::string& query,
                                              std::string_view body = "") const {
-    Result<TransferResponse> response = CatchError(
-        [&] { return client->SendRequest({.method = method, .url = url + (query.empty() ? "" : "?") + query, .body = body}); });
+    Result<TransferResponse> response = CatchError([&] {
+      return client->SendRequest({.method = method, .url = url + (query.empty() ? "" : "?") + query, .body = body});
+    });
     if (!response) ThrowError("cannot access {}: {}", name, response.error().message);
     // The completion of an upload can fail after its status was sent.
     if (response->status / 100 != 2 || !SelectXmlTexts(response->body, {"Error"}).empty())
@@ -43,7 +44,8 @@ class S3Writer final : public ObjectWriter {
   // The service would keep, and charge for, the parts of an upload that is neither completed nor aborted.
   ~S3Writer() override {
     if (pending_tag_.valid()) pending_tag_.wait();
-    if (!upload_query_.empty()) std::ignore = CatchError([this] { return object_.SendRequest("DELETE", upload_query_); });
+    if (!upload_query_.empty())
+      std::ignore = CatchError([this] { return object_.SendRequest("DELETE", upload_query_); });
   }
 
   void Write(std::string_view data) override {
@@ -76,14 +78,16 @@ class S3Writer final : public ObjectWriter {
     pending_part_.swap(part_);
     part_.clear();
     part_.reserve(part_size_);
-    pending_tag_ = std::async(std::launch::async, [this, query = fmt::format("partNumber={}&{}", ++part_count_, upload_query_)] {
-      return object_.SendRequest("PUT", query, pending_part_).GetHeader("etag");
-    });
+    pending_tag_ =
+        std::async(std::launch::async, [this, query = fmt::format("partNumber={}&{}", ++part_count_, upload_query_)] {
+          return object_.SendRequest("PUT", query, pending_part_).GetHeader("etag");
+        });
   }
 
   void FinishPart() {
     if (!pending_tag_.valid()) return;
-    part_list_ += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part_count_, pending_tag_.get());
+    part_list_ +=
+        fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part_count_, pending_tag_.get());
   }
 
   const S3Resource object_;
@@ -99,7 +103,10 @@ class S3Writer final : public ObjectWriter {
 class S3Store final : public BackupStore {
  public:
   S3Store(const S3Location& location, const S3Options& options)
-      : options_(options), client_(std::make_shared<TransferClient>(options)), bucket_(location.bucket), prefix_(location.key) {
+      : options_(options),
+        client_(std::make_shared<TransferClient>(options)),
+        bucket_(location.bucket),
+        prefix_(location.key) {
     if (!prefix_.empty() && !prefix_.ends_with('/')) prefix_ += '/';
   }
 
@@ -137,7 +144,8 @@ class S3Store final : public BackupStore {
 
  private:
   [[nodiscard]] S3Resource LocateObject(const std::string& key) const {
-    return {client_, MakeS3Url(options_, bucket_, prefix_ + key), fmt::format("{}{}/{}{}", kS3Scheme, bucket_, prefix_, key)};
+    return {client_, MakeS3Url(options_, bucket_, prefix_ + key),
+            fmt::format("{}{}/{}{}", kS3Scheme, bucket_, prefix_, key)};
   }
 
   S3Options options_;

@@ -42,7 +42,8 @@ std::string MakeContentKey(std::string_view directory, std::string_view bytes, s
 std::map<uint32_t, std::string> FindSnapshotKeys(const ObjectSizes& objects) {
   std::map<uint32_t, std::string> keys;
   for (const auto& [key, size] : objects) {
-    if (std::smatch match; key.starts_with("snapshots/") && std::regex_match(key, match, kKeyPattern) && match[1].matched)
+    if (std::smatch match;
+        key.starts_with("snapshots/") && std::regex_match(key, match, kKeyPattern) && match[1].matched)
       keys[std::stoul(match[1])] = key;
   }
   return keys;
@@ -100,7 +101,8 @@ uint64_t PruneSnapshots(BackupStore& store, size_t kept_count) {
   uint64_t deleted_bytes = 0;
   for (const bool is_snapshot : {true, false}) {
     for (const auto& [key, size] : objects) {
-      if (key.starts_with("snapshots/") != is_snapshot || kept_keys.contains(key) || !std::regex_match(key, kKeyPattern))
+      if (key.starts_with("snapshots/") != is_snapshot || kept_keys.contains(key) ||
+          !std::regex_match(key, kKeyPattern))
         continue;
       store.DeleteObject(key);
       deleted_bytes += size;

@@ -31,7 +31,8 @@ Task<T> RunBlocking(ClientSession& session, std::type_identity_t<std::function<T
 template <typename T>
 T WaitForTask(ClientSession& session, Task<T> task) {
   TaskGroup tasks;
-  return session.Await<T>([&](Completion<T> done) { tasks.AddTask(ReportCompletion(std::move(task), std::move(done))); });
+  return session.Await<T>(
+      [&](Completion<T> done) { tasks.AddTask(ReportCompletion(std::move(task), std::move(done))); });
 }
 
 // Returns whether `step` has succeeded. It reports an exception as a failure of `subject`, unless that is an

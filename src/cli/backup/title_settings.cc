@@ -46,8 +46,8 @@ Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapsho
     const auto setting = std::ranges::find(kTitleSettings, stored.route(), &TitleSetting::route);
     Json body = Json::parse(stored.body(), nullptr, /*allow_exceptions=*/false);
     if (setting == kTitleSettings.end() || !body.is_object()) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "the setting \"{}\" is unknown; a later version needs an upgrade",
-                          stored.route());
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "the setting \"{}\" is unknown; a later version needs an upgrade", stored.route());
     }
     if (setting->precedes_title != precedes_title) continue;
     const auto response = co_await CallRoute(headends, title.name(), stored.route(), std::move(body));

@@ -1,6 +1,6 @@
+#include "cli/backup/revocation_backup.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/output_stream.h"
-#include "cli/backup/revocation_backup.h"
 #include "cli/commands/text_format.h"
 #include "cli/config/files.h"
 #include "ingest/backup/title_backup.h"

@@ -37,7 +37,8 @@ class LibraryCommand {
     progress_bar_.Clear();
     result["failures"] = failures_;
     context.PrintResult(result, text);
-    if (HasFailed()) ThrowError("{} part{} failed; {}", failures_.size(), failures_.size() == 1 ? "" : "s", consequence);
+    if (HasFailed())
+      ThrowError("{} part{} failed; {}", failures_.size(), failures_.size() == 1 ? "" : "s", consequence);
   }
 
  private:
@@ -86,18 +87,19 @@ class LibraryBackupCommand : LibraryCommand {
     const bool may_prune = kept_count_ != 0 && !HasFailed();
     if (may_prune) {
       const auto prune = [store = job.store, count = kept_count_] { return PruneSnapshots(*store, count); };
-      TryStep(job, "with --keep", [&] { deleted_bytes = WaitForTask(job.session, RunBlocking<uint64_t>(job.session, prune)); });
+      TryStep(job, "with --keep",
+              [&] { deleted_bytes = WaitForTask(job.session, RunBlocking<uint64_t>(job.session, prune)); });
     }
     Json result = SummarizeSnapshot(report.snapshot_number, report.snapshot);
     result.update({{"is_unchanged", report.is_unchanged},
                    {"copied_title_count", report.copied_title_count},
                    {"copied_bytes", report.copied_bytes},
                    {"deleted_bytes", deleted_bytes}});
-    const std::string text = fmt::format(
-        "Snapshot {}{}: titles {}, positions {}, revocations {}; copied {}{}", report.snapshot_number,
-        report.is_unchanged ? " is current" : "", report.snapshot.titles_size(), report.snapshot.position_count(),
-        report.snapshot.revocation_count(), FormatBytes(report.copied_bytes),
-        may_prune ? ", deleted " + FormatBytes(deleted_bytes) : "");
+    const std::string text =
+        fmt::format("Snapshot {}{}: titles {}, positions {}, revocations {}; copied {}{}", report.snapshot_number,
+                    report.is_unchanged ? " is current" : "", report.snapshot.titles_size(),
+                    report.snapshot.position_count(), report.snapshot.revocation_count(),
+                    FormatBytes(report.copied_bytes), may_prune ? ", deleted " + FormatBytes(deleted_bytes) : "");
     Finish(context, std::move(result), text, "the snapshot has the previous copy of each, if there was one");
   }
 
@@ -158,8 +160,9 @@ class LibraryRestoreCommand : LibraryCommand {
 }  // namespace
 
 void AddBackupCommands(CLI::App& app, CommandContext& context) {
-  AddCommand<LibraryBackupCommand>(app, context, "backup",
-                            "Copy what has changed of the titles, positions and revocations to a directory or bucket");
+  AddCommand<LibraryBackupCommand>(
+      app, context, "backup",
+      "Copy what has changed of the titles, positions and revocations to a directory or bucket");
   AddCommand<LibraryRestoreCommand>(app, context, "restore", "Restore what the cluster lacks from such a backup");
 }
 

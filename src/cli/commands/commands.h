@@ -72,7 +72,8 @@ inline void AddPathArguments(CLI::App& app, std::vector<std::string>& paths, con
 }
 
 inline void AddS3Option(CLI::App& app, std::string& config_path) {
-  app.add_option("--s3-config", config_path, "A TOML file with the endpoint and credentials for s3:// [AWS_* variables]")
+  app.add_option("--s3-config", config_path,
+                 "A TOML file with the endpoint and credentials for s3:// [AWS_* variables]")
       ->type_name("FILE");
 }
 

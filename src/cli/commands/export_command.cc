@@ -1,9 +1,9 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "cli/backup/revocation_backup.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/output_stream.h"
 #include "cli/commands/progress_bar.h"
-#include "cli/backup/revocation_backup.h"
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "ingest/backup/title_backup.h"

@@ -1,6 +1,6 @@
+#include "cli/backup/revocation_backup.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
-#include "cli/backup/revocation_backup.h"
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_encoder.h"
 #include "cli/commands/title_format.h"

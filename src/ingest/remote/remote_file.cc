@@ -34,7 +34,8 @@ FetchedRange FetchRange(TransferClient& client, const std::string& url, uint64_t
   const std::string range = fmt::format("{}-{}", offset, offset + length - 1);
   TransferResponse response =
       client.SendRequest({.url = url, .headers = {"Range: bytes=" + range}, .max_response_size = kBlockSize});
-  const bool is_empty = response.status == 416 || (response.status == 200 && response.GetHeader("content-length") == "0");
+  const bool is_empty =
+      response.status == 416 || (response.status == 200 && response.GetHeader("content-length") == "0");
   if (response.status == 200 && !is_empty) ThrowError("the server ignores range requests; download the file first");
   if (response.status != 206 && !is_empty) ThrowError("{}", response.DescribeStatus());
   FileVersion version{.validator = response.GetHeader("etag")};
@@ -79,7 +80,8 @@ class RemoteFile final : public VirtualFile {
     uint64_t run_length = 0;  // The number of consecutive blocks that have been read, up to and including this one.
   };
 
-  // The read-ahead grows with the length of a sequential run, so a scan of headers fetches little that it does not need.
+  // The read-ahead grows with the length of a sequential run, so a scan of headers fetches little that it does not
+  // need.
   BlockBytes RequestBlock(uint64_t index) {
     std::list<Block> evicted;  // The destructor of a block waits for its request, so it runs without the lock.
     const std::lock_guard lock(mutex_);

@@ -57,7 +57,8 @@ struct InputFile::State {
     const auto file = OpenFile(path);
     if (!file) return ForwardError(file);
     while (!destination.empty()) {
-      const ssize_t count = pread(fileno(file->get()), destination.data(), destination.size(), static_cast<off_t>(offset));
+      const ssize_t count =
+          pread(fileno(file->get()), destination.data(), destination.size(), static_cast<off_t>(offset));
       if (count <= 0) {
         return MakeError(ErrorCode::kInvalidArgument, "{}",
                          count == 0 ? "it was truncated after it was opened" : std::strerror(errno));
@@ -153,7 +154,8 @@ Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const
                               ? located->virtual_file->ReadInto(file_offset, destination.first(count))
                               : state_->ReadFile(located->range->path, file_offset, destination.first(count));
     if (!read)
-      return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset, read.error().message);
+      return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset,
+                       read.error().message);
     offset += count;
     destination = destination.subspan(count);
   }

@@ -102,8 +102,9 @@ def test_rebuilt_cluster_with_fewer_groups_has_the_positions_and_revocations(
     backend = Backend(original)
     expected_positions = {}
     for index, name in enumerate(names):
-        for fields in ({"account": "17"}, {"account": "18", "idempotency_key": name}, {}):
-            grant = backend.admit(title=name, start_s=4 + 2 * index, **fields).json
+        requests: list[dict[str, str]] = [{"account": "17"}, {"account": "18", "idempotency_key": name}, {}]
+        for fields in requests:
+            grant = backend.admit(title=name, start_s=5 + 2 * index, **fields).json
             expected_positions[grant["stream_id"]] = get_stream(original, grant["stream_id"])["position_s"]
     backend.admit(title="deleted", account="17")
     original.run("delete", "deleted")
@@ -126,7 +127,7 @@ def test_rebuilt_cluster_with_fewer_groups_has_the_positions_and_revocations(
     assert backend.call("POST", revoked_id, "resume").status == 403
     playback = rebuilt.play("--resume", stream_id)
     playback.wait_for_unit(0)
-    assert playback.unit_indexes[0] == round(position_s / 2)
+    assert playback.unit_indexes[0] == 4  # It was started at 9 s.
     assert (open_url(rebuilt, valid_url), open_url(rebuilt, revoked_url)) == (200, 403)
 
 
