@@ -42,19 +42,29 @@ std::string ComputeHmac(std::string_view key, std::string_view input) {
     EVP_MAC_CTX_set_params(created.get(), parameters.data());
     return created;
   }();
+  // Without a key, the context starts from the hashes of its last one, which saves two blocks and their setup.
+  thread_local std::string last_key;
+  const bool has_key =
+      !key.empty() && key.size() == last_key.size() && CRYPTO_memcmp(key.data(), last_key.data(), key.size()) == 0;
+  last_key.clear();
   std::string signature(SHA256_DIGEST_LENGTH, '\0');
-  if (EVP_MAC_init(context.get(), AsBytes(key).data(), key.size(), nullptr) != 1 ||
+  if (EVP_MAC_init(context.get(), has_key ? nullptr : AsBytes(key).data(), has_key ? 0 : key.size(), nullptr) != 1 ||
       EVP_MAC_update(context.get(), AsBytes(input).data(), input.size()) != 1 ||
       EVP_MAC_final(context.get(), reinterpret_cast<uint8_t*>(signature.data()), nullptr, signature.size()) != 1) {
     throw std::runtime_error("cannot sign a credential: OpenSSL's HMAC has failed");
   }
+  last_key = key;
   return signature;
+}
+
+// `text` is the key's id and the encoded payload.
+std::string ComputeSignature(const std::string& key, std::string_view purpose, std::string_view text) {
+  return absl::WebSafeBase64Escape(ComputeHmac(key, std::string(purpose).append(".").append(text)));
 }
 
 std::string SignWithKey(uint32_t key_id, const std::string& key, std::string_view purpose, std::string_view payload) {
   const std::string text = fmt::format("{}.{}", key_id, absl::WebSafeBase64Escape(std::string(payload)));
-  const std::string input = fmt::format("{}.{}", purpose, text);
-  return text + "." + absl::WebSafeBase64Escape(ComputeHmac(key, input));
+  return text + "." + ComputeSignature(key, purpose, text);
 }
 
 void InsertKey(uint32_t key_id, const std::string& secret, KeyRing& ring) {
@@ -74,15 +84,20 @@ std::string DeriveEtcdPassword(const std::pair<const uint32_t, KeyRing::Key>& ke
 struct SignedText {
   uint32_t key_id = 0;
   std::string payload;
+  std::string_view text;  // The part that the signature covers.
+  std::string_view signature;
 };
 
 Result<SignedText> ParseSignedText(std::string_view signed_text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(signed_text), absl::MaxSplits('.', 2));
+  const std::vector<absl::string_view> parts =
+      absl::StrSplit(absl::string_view(signed_text.data(), signed_text.size()), absl::MaxSplits('.', 2));
   SignedText parsed;
   if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &parsed.key_id) ||
       !absl::WebSafeBase64Unescape(parts[1], &parsed.payload)) {
     return MakeError(ErrorCode::kUnauthenticated, "the credential is missing or malformed");
   }
+  parsed.text = signed_text.substr(0, signed_text.size() - parts[2].size() - 1);
+  parsed.signature = signed_text.substr(parsed.text.size() + 1);
   return parsed;
 }
 
@@ -177,11 +192,11 @@ Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view s
   if (!keys.contains(parsed->key_id)) {
     return MakeError(ErrorCode::kUnauthenticated, "the {} is signed with unknown key {}", purpose, parsed->key_id);
   }
-  // Comparing whole texts also rejects other encodings of the same bytes.
+  // The signature covers the encoded text, and is compared in its encoding, so other encodings of the same bytes fail.
   const std::string expected =
-      SignWithKey(parsed->key_id, GetSecret(*this, parsed->key_id, credential_scope), purpose, parsed->payload);
-  if (expected.size() != signed_text.size() ||
-      CRYPTO_memcmp(expected.data(), signed_text.data(), expected.size()) != 0) {
+      ComputeSignature(GetSecret(*this, parsed->key_id, credential_scope), purpose, parsed->text);
+  if (expected.size() != parsed->signature.size() ||
+      CRYPTO_memcmp(expected.data(), parsed->signature.data(), expected.size()) != 0) {
     return MakeError(ErrorCode::kUnauthenticated, "the {} has an invalid signature", purpose);
   }
   return std::move(parsed->payload);

@@ -14,6 +14,7 @@ namespace http = boost::beast::http;
 
 constexpr size_t kReadLength = size_t{64} << 10;
 constexpr int kMaxReadsPerCall = 4;
+constexpr size_t kUsualHeadLength = 512;
 
 bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
 
@@ -121,15 +122,19 @@ Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap&
                                    std::optional<size_t> content_length) {
   if (HasLineBreak(start_line))
     return MakeError(ErrorCode::kInvalidArgument, "the HTTP request target contains a line break");
-  std::string head = fmt::format("{}\r\n", start_line);
+  std::string head;
+  head.reserve(kUsualHeadLength);
+  head.append(start_line).append("\r\n");
   for (const auto& [name, value] : headers) {
     if (HasLineBreak(name) || HasLineBreak(value)) {
       return MakeError(ErrorCode::kInvalidArgument, "the HTTP header {} contains a line break", QuoteText(name));
     }
-    if (name != "content-length" && name != "transfer-encoding") head += fmt::format("{}: {}\r\n", name, value);
+    if (name != "content-length" && name != "transfer-encoding")
+      head.append(name).append(": ").append(value).append("\r\n");
   }
-  if (content_length) head += fmt::format("content-length: {}\r\n", *content_length);
-  return head + "\r\n";
+  if (content_length) head.append("content-length: ").append(std::to_string(*content_length)).append("\r\n");
+  head.append("\r\n");
+  return head;
 }
 
 StringMap ToHeaderMap(const http::fields& fields) {

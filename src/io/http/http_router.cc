@@ -2,35 +2,31 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <nlohmann/json.hpp>
-#include <optional>
 
 #include "io/http/request_target.h"
 
 namespace stripecast {
 namespace {
 
-// Returns the values of the placeholders if `segments` match `pattern`.
-std::optional<StringMap> MatchPath(const std::vector<std::string>& pattern, const std::vector<std::string>& segments) {
-  if (pattern.size() != segments.size()) return std::nullopt;
-  StringMap parameters;
-  for (size_t i = 0; i < pattern.size(); ++i) {
-    if (pattern[i].starts_with('{') && !segments[i].empty()) {
-      parameters[pattern[i].substr(1, pattern[i].size() - 2)] = segments[i];
-    } else if (pattern[i] != segments[i]) {
-      return std::nullopt;
-    }
-  }
-  return parameters;
+bool MatchesPath(const std::vector<std::string>& pattern, const std::vector<std::string>& segments) {
+  return std::ranges::equal(pattern, segments, [](const std::string& expected, const std::string& segment) {
+    return expected.starts_with('{') ? !segment.empty() : expected == segment;
+  });
 }
 
-void AddQueryParameters(const boost::urls::url_view& url, StringMap& parameters) {
-  boost::urls::encoding_opts options;
-  options.space_as_plus = true;
-  for (const auto& parameter : url.encoded_params())
-    parameters.emplace(parameter.key.decode(options), parameter.value.decode(options));
+// Returns the values of the placeholders of `pattern`, which `target` matches, and then those of its query.
+StringMap CollectParameters(const std::vector<std::string>& pattern, RequestTarget target) {
+  StringMap parameters;
+  for (size_t i = 0; i < pattern.size(); ++i) {
+    if (pattern[i].starts_with('{'))
+      parameters[pattern[i].substr(1, pattern[i].size() - 2)] = std::move(target.segments[i]);
+  }
+  for (auto& [name, value] : target.parameters) parameters.emplace(std::move(name), std::move(value));
+  return parameters;
 }
 
 }  // namespace
@@ -42,22 +38,21 @@ void HttpRouter::AddRoute(const std::string& method, const std::string& pattern,
 }
 
 void HttpRouter::Dispatch(HttpRequest request, HttpResponder respond) const {
-  auto url = ParseRequestTarget(request.target);
-  if (!url) return respond(MakeProtocolErrorResponse(400, "invalid_argument", url.error().message));
-  const std::vector<std::string> segments(url->segments().begin(), url->segments().end());
+  auto target = ParseRequestTarget(request.target);
+  if (!target) return respond(MakeProtocolErrorResponse(400, "invalid_argument", target.error().message));
   std::string allowed_methods;
   for (const Route& route : routes_) {
-    auto parameters = MatchPath(route.segments, segments);
-    if (!parameters) continue;
+    if (!MatchesPath(route.segments, target->segments)) continue;
     if (route.method == request.method || (route.method == "GET" && request.method == "HEAD")) {
-      AddQueryParameters(*url, *parameters);
-      request.parameters = std::move(*parameters);
+      request.parameters = CollectParameters(route.segments, std::move(*target));
       return route.handler(std::move(request), std::move(respond));
     }
     allowed_methods += (allowed_methods.empty() ? "" : ", ") + route.method;
   }
-  if (allowed_methods.empty())
-    return respond(MakeProtocolErrorResponse(404, "not_found", fmt::format("no route for the path {}", url->path())));
+  if (allowed_methods.empty()) {
+    return respond(MakeProtocolErrorResponse(
+        404, "not_found", fmt::format("no route for the path /{}", fmt::join(target->segments, "/"))));
+  }
   HttpResponse response = MakeProtocolErrorResponse(
       405, "invalid_argument", fmt::format("the path allows {}, not {}", allowed_methods, request.method));
   response.headers["allow"] = allowed_methods;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "node/gateway/gateway_transfers.h"
 #include "node/gateway/stream_holds.h"
@@ -73,7 +74,7 @@ class GatewayConnection final : private Channel::Handler {
   std::string token_;
   std::optional<SlotIndex> slot_;
   GatewayTransfers transfers_;
-  std::map<uint64_t, Watch> watches_;
+  std::unordered_map<uint64_t, Watch> watches_;
   proto::GatewayReply outbox_;
   std::string announced_config_;  // Serialized.
   bool has_announced_records_ = false;

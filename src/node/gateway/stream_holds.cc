@@ -14,14 +14,15 @@ void StreamHolds::HoldStream(const proto::Ticket& ticket, Duration duration) {
   }
   hold.end_time = std::max(hold.end_time, loop_.Now() + std::min(duration, kMaxStreamHold));
   hold.timer->StartAt(hold.end_time);
-  if (ticket.resume_epoch() <= hold.ticket.resume_epoch()) return;
-  hold.ticket = ticket;
+  if (hold.ticket && ticket.resume_epoch() <= hold.resume_epoch) return;
+  hold.ticket = std::make_unique<proto::Ticket>(ticket);
+  hold.resume_epoch = ticket.resume_epoch();
   positions_.RecordUse(hold.attachment_id, ticket);
 }
 
 void StreamHolds::EndHoldIfFenced(StreamId id) {
   const auto hold = holds_.find(id);
-  if (hold == holds_.end() || positions_.CheckUnitFence(hold->second.ticket)) return;
+  if (hold == holds_.end() || positions_.CheckUnitFence(*hold->second.ticket)) return;
   // The caller may be using the attachment.
   hold->second.timer->StartAt(hold->second.end_time = loop_.Now());
 }

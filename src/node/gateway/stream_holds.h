@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "node/positions/position_service.h"
 
@@ -20,7 +20,8 @@ class StreamHolds {
 
  private:
   struct Hold {
-    proto::Ticket ticket;
+    std::unique_ptr<proto::Ticket> ticket;  // Out of line, since most uses of a hold do not read it.
+    uint64_t resume_epoch = 0;              // Of `ticket`.
     AttachmentId attachment_id{};
     TimePoint end_time;
     std::unique_ptr<Timer> timer;
@@ -30,7 +31,7 @@ class StreamHolds {
 
   EventLoop& loop_;
   PositionService& positions_;
-  std::map<StreamId, Hold> holds_;
+  boost::unordered_flat_map<StreamId, Hold> holds_;
 };
 
 }  // namespace stripecast

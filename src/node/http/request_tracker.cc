@@ -21,11 +21,10 @@ constexpr Duration kForecastIntervalPerFollower = 250us;
 
 RequestTracker::Position::Position(const DeliveryContext& context, const Request& request)
     : replica(request.replica),
-      cache_reader(
-          context.reconstructions, replica->id, [this, &loop = context.node.runtime.loop](UnitIndex needed_unit) {
-            // A request may come at any time before its unit plays.
-            return needed_unit > unit ? phase + replica->manifest.timeline.GetStartTime(needed_unit) - loop.Now() : 0s;
-          }) {
+      cache_reader(context.reconstructions, replica->id, [this](UnitIndex needed_unit, TimePoint now) {
+        // A request may come at any time before its unit plays.
+        return needed_unit > unit ? phase + replica->manifest.timeline.GetStartTime(needed_unit) - now : 0s;
+      }) {
   if (!request.is_from_player || !request.is_video) return;
   crowd_member.emplace(context.start_pacer, request.ticket, *replica, *context.membership.GetSlot(), nullptr);
 }

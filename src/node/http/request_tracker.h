@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/container_hash/hash.hpp>
 #include <map>
+#include <unordered_map>
 
 #include "media/rendition_media.h"
 #include "node/push/delivery_context.h"
@@ -55,6 +57,8 @@ class RequestTracker {
     std::optional<StartPacer::Member> crowd_member;  // For a player's video.
   };
 
+  using FollowerKey = std::pair<StreamId, bool>;  // The stream and Request::is_video.
+
   // A stream's video, or its other tracks.
   struct Follower {
     TokenBucket jumps;
@@ -69,7 +73,7 @@ class RequestTracker {
 
   const DeliveryContext& context_;
   EventLoop& loop_;
-  std::map<std::pair<StreamId, bool>, Follower> followers_;  // By the stream and Request::is_video.
+  std::unordered_map<FollowerKey, Follower, boost::hash<FollowerKey>> followers_;
   std::map<ReplicaHandle, std::shared_ptr<const RenditionMedia>> media_;
   double excess_bytes_per_second_ = 0;
   TimePoint forecast_expiry_time_;

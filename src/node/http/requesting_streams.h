@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <unordered_map>
 
 #include "node/push/unit_delivery.h"
 
@@ -39,7 +39,7 @@ class RequestingStreams {
 
   EventLoop& loop_;
   PositionService& positions_;
-  std::map<StreamId, Stream> streams_;
+  std::unordered_map<StreamId, Stream> streams_;
 };
 
 }  // namespace stripecast

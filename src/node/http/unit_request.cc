@@ -22,14 +22,14 @@ Result<> ParseInteger(std::string_view name, std::string_view text, Integer& val
                    QuoteText(text.substr(0, kMaxQuotedLength)), std::numeric_limits<Integer>::max());
 }
 
-Result<> ParseQuery(const boost::urls::url_view& url, UnitRequest& request) {
-  for (const auto& parameter : url.params()) {
-    if (parameter.value.empty()) continue;
-    if (parameter.key == "avoid") {
-      if (auto parsed = ParseInteger("avoid", parameter.value, request.avoided_slots); !parsed) return parsed;
-    } else if (parameter.key == "deadline_ms") {
+Result<> ParseQuery(const RequestTarget& target, UnitRequest& request) {
+  for (const auto& [name, value] : target.parameters) {
+    if (value.empty()) continue;
+    if (name == "avoid") {
+      if (auto parsed = ParseInteger(name, value, request.avoided_slots); !parsed) return parsed;
+    } else if (name == "deadline_ms") {
       uint32_t deadline_ms = 0;
-      if (auto parsed = ParseInteger("deadline_ms", parameter.value, deadline_ms); !parsed) return parsed;
+      if (auto parsed = ParseInteger(name, value, deadline_ms); !parsed) return parsed;
       request.deadline = std::chrono::milliseconds(deadline_ms);
     }
   }
@@ -41,10 +41,10 @@ Result<> ParseQuery(const boost::urls::url_view& url, UnitRequest& request) {
 Result<UnitRequest> UnitRequest::Parse(std::string_view target, std::string_view range_header) {
   auto url = ParseRequestTarget(target);
   if (!url) return ForwardError(url);
-  if (url->segments().size() != 4 || url->segments().front() != "units") {
+  std::vector<std::string>& segments = url->segments;
+  if (segments.size() != 4 || segments.front() != "units") {
     return MakeError(ErrorCode::kNotFound, "this port serves only /units/TICKET/TRACK/UNIT");
   }
-  std::vector<std::string> segments(url->segments().begin(), url->segments().end());
   UnitRequest request{.ticket = std::move(segments[1])};
   const std::optional<TrackName> track = ParseTrackName(segments[2]);
   if (!track) {

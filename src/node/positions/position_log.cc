@@ -17,12 +17,6 @@ constexpr int64_t kMinCommittedLeadRiseUs = 10'000;
 
 std::string GetLogPath(size_t file_index) { return fmt::format("{}/log-{}", kPositionDirectory, file_index); }
 
-const PositionLog::EntryHandle& GetOrCreateEntry(PositionLog::EntryMap& entries, StreamId id) {
-  PositionLog::EntryHandle& entry = entries[id];
-  if (!entry) entry = std::make_shared<PositionLog::Entry>();
-  return entry;
-}
-
 }  // namespace
 
 PositionLog::PositionLog(EventLoop& loop, Disk& disk)
@@ -76,10 +70,10 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::Posit
   if (!frame || frame->checkpoint_number() < checkpoint_number_) return {};
   checkpoint_number_ = frame->checkpoint_number();
   entries_.clear();
+  entry_index_.clear();
   search_index_.clear();
   for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
-    for (const auto& record : frame->records())
-      MergeIntoEntry(record, *GetOrCreateEntry(entries_, GetStreamId(record)));
+    for (const auto& record : frame->records()) MergeIntoEntry(record, *GetOrCreateEntry(GetStreamId(record)));
     for (const auto& update : frame->updates()) {
       if (const EntryHandle entry = FindEntry(StreamId{update.stream_id()})) ApplyPositionUpdate(update, entry->record);
     }
@@ -102,8 +96,14 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::Posit
 }
 
 PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
-  const auto entry = entries_.find(id);
-  return entry == entries_.end() ? nullptr : entry->second;
+  const auto entry = entry_index_.find(id);
+  return entry == entry_index_.end() ? nullptr : entry->second.lock();
+}
+
+const PositionLog::EntryHandle& PositionLog::GetOrCreateEntry(StreamId id) {
+  EntryHandle& entry = entries_[id];
+  if (!entry) entry_index_[id] = entry = std::make_shared<Entry>();
+  return entry;
 }
 
 bool PositionLog::MergeIntoEntry(const proto::StreamRecord& record, Entry& entry) {
@@ -117,7 +117,7 @@ bool PositionLog::MergeIntoEntry(const proto::StreamRecord& record, Entry& entry
 }
 
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
-  const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
+  const EntryHandle& entry = GetOrCreateEntry(GetStreamId(record));
   ObserveStartEpoch(record.viewer().start_epoch());
   if (MergeIntoEntry(record, *entry)) MarkChanged(entry);
   return entry;
@@ -138,6 +138,7 @@ void PositionLog::EraseRecord(StreamId id) {
   const EntryHandle& entry = entries_.at(id);
   if (entry.use_count() > 1) return;
   for (const uint32_t key : ListSearchKeys(GetSearchFields(entry->record))) search_index_.erase({key, id});
+  entry_index_.erase(id);
   entries_.erase(id);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <optional>
@@ -103,6 +104,7 @@ class PositionLog {
   Task<> RecoverFiles();
   // Applies the frames of `bytes` unless a later checkpoint has been replayed, and moves the last one to `last_frame`.
   Result<> ReplayFile(size_t file_index, ByteSpan bytes, proto::PositionFrame& last_frame);
+  const EntryHandle& GetOrCreateEntry(StreamId id);
   // Merges `record` into `entry`, which is that of its id, and updates search_index_. Returns true after a change.
   bool MergeIntoEntry(const proto::StreamRecord& record, Entry& entry);
   void ScheduleCommit();
@@ -116,6 +118,8 @@ class PositionLog {
   EventLoop& loop_;
   Disk& disk_;
   EntryMap entries_;
+  // The same entries. Each report and each slice needs one, and a search of the tree has several cache misses.
+  boost::unordered_flat_map<StreamId, std::weak_ptr<Entry>> entry_index_;
   SearchIndex search_index_;
   proto::CatchUpMark catch_up_mark_;
   proto::OwnerClaim claim_;

@@ -1,7 +1,9 @@
 #include "node/positions/position_service.h"
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <set>
+#include <span>
 #include <tuple>
 
 #include "auth/credentials.h"
@@ -134,7 +136,9 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void DetachViewer(AttachmentId id) override {
-    ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
+    const auto stream = ids_by_stream_.find(std::exchange(GetAttachment(id), {}).stream_id);
+    stream->second.erase(std::ranges::find(stream->second, id));
+    if (stream->second.empty()) ids_by_stream_.erase(stream);
     free_ids_.push_back(id);
   }
 
@@ -236,6 +240,12 @@ class PositionServiceImpl final : public PositionService {
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
 
+  [[nodiscard]] std::span<const AttachmentId> ListAttachments(StreamId id) const {
+    const auto stream = ids_by_stream_.find(id);
+    if (stream == ids_by_stream_.end()) return {};
+    return {stream->second.data(), stream->second.size()};
+  }
+
   void MarkUsed(Attachment& attachment, const proto::Ticket& ticket) {
     if (ticket.account().empty()) return;
     const PositionLog::EntryHandle& entry = OpenEntry(attachment, ticket);
@@ -263,8 +273,8 @@ class PositionServiceImpl final : public PositionService {
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
     log_.MarkPositionChanged(attachment.entry);
     const StreamId id = attachment.stream_id;
-    for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next)
-      GetAttachment(next->second).state = EncodeViewerState(record);
+    for (const AttachmentId attachment_id : ListAttachments(id))
+      GetAttachment(attachment_id).state = EncodeViewerState(record);
     if (!HasReservation(record, record.ticket().group())) return;
     if (report.media_time) replica_.ConfirmRecord(id);
     attachment.resume_epoch = record.ticket().resume_epoch();
@@ -282,7 +292,7 @@ class PositionServiceImpl final : public PositionService {
     const AttachmentId id = free_ids_.back();
     free_ids_.pop_back();
     GetAttachment(id) = {stream_id, ticket.resume_epoch(), entry, state};
-    ids_by_stream_.emplace(stream_id, id);
+    ids_by_stream_[stream_id].push_back(id);
     return id;
   }
 
@@ -329,8 +339,8 @@ class PositionServiceImpl final : public PositionService {
     const PositionLog::EntryHandle entry = log_.FindEntry(id);
     if (!entry) return;
     if (fence_observer_ != nullptr) fence_observer_->OnFenceChanged(id);
-    for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next) {
-      const uint64_t epoch = GetAttachment(next->second).resume_epoch;
+    for (const AttachmentId attachment_id : ListAttachments(id)) {
+      const uint64_t epoch = GetAttachment(attachment_id).resume_epoch;
       const Result<> checked = CheckTicketEpoch(entry->record, epoch);
       if (!checked) loop_.Post(lifetime_.Bind([this, id, epoch, checked] { evict_(id, epoch, checked.error()); }));
     }
@@ -339,8 +349,8 @@ class PositionServiceImpl final : public PositionService {
   // Each viewer's fence is checked when it attaches again.
   void EvictAllViewers() {
     const Error error{ErrorCode::kUnavailable, "this node was cut off from its group, and is catching up"};
-    for (const auto& [id, attachment_id] : ids_by_stream_)
-      loop_.Post(lifetime_.Bind([this, id, error] { evict_(id, UINT64_MAX, error); }));
+    for (const auto& stream : ids_by_stream_)
+      loop_.Post(lifetime_.Bind([this, id = stream.first, error] { evict_(id, UINT64_MAX, error); }));
   }
 
   void RecordClose(const Attachment& attachment) {
@@ -385,7 +395,7 @@ class PositionServiceImpl final : public PositionService {
   PositionLog& log_;
   std::vector<Attachment> attachments_;  // By AttachmentId.
   std::vector<AttachmentId> free_ids_;
-  std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
+  boost::unordered_flat_map<StreamId, boost::container::small_vector<AttachmentId, 2>> ids_by_stream_;
   std::deque<Close> closes_;
   Callback<StreamId, uint64_t, Error> evict_;
   FenceObserver* fence_observer_ = nullptr;

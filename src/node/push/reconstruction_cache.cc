@@ -11,13 +11,15 @@ constexpr Duration kImminentDelay = 2s;
 }  // namespace
 
 ReconstructionCache::Reader::Reader(ReconstructionCache& cache, ReplicaId replica, DelayEstimator estimate_delay)
-    : cache_(cache),
-      replica_(replica),
-      estimator_(cache.estimators_[replica].insert(cache.estimators_[replica].end(), std::move(estimate_delay))) {}
+    : cache_(cache), replica_(replica), index_(cache.estimators_[replica].size()) {
+  cache.estimators_[replica].push_back({std::move(estimate_delay), this});
+}
 
 ReconstructionCache::Reader::~Reader() {
   const auto estimators = cache_.estimators_.find(replica_);
-  estimators->second.erase(estimator_);
+  estimators->second.back().reader->index_ = index_;
+  std::swap(estimators->second[index_], estimators->second.back());
+  estimators->second.pop_back();
   if (estimators->second.empty()) cache_.estimators_.erase(estimators);
 }
 
@@ -41,15 +43,16 @@ void ReconstructionCache::OfferUnit(const Key& key, const Buffer& data) {
   const auto estimators = estimators_.find(key.replica);
   if (estimators == estimators_.end()) return;
   Duration next_delay = Duration::max();
-  for (const DelayEstimator& estimate_delay : estimators->second) {
-    if (const Duration delay = estimate_delay(key.unit); delay > Duration::zero())
+  const TimePoint now = loop_.Now();
+  for (const Estimator& estimator : estimators->second) {
+    if (const Duration delay = estimator.estimate_delay(key.unit, now); delay > Duration::zero())
       next_delay = std::min(next_delay, delay);
     if (next_delay <= kImminentDelay) break;
   }
   if (next_delay > kMaxRetention) return;
 
   if (const auto entry = entries_.find(key); entry != entries_.end()) EraseUnit(entry->second.expiry);
-  entries_[key] = {data, expiries_.emplace(loop_.Now() + next_delay + kEstimateTolerance, key)};
+  entries_[key] = {data, expiries_.emplace(now + next_delay + kEstimateTolerance, key)};
   byte_count_ += data.size();
   EvictUnits();
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
+#include <vector>
 
 #include "base/ids.h"
 #include "io/runtime.h"
@@ -16,8 +16,8 @@ class ReconstructionCache {
  public:
   static constexpr Duration kMaxRetention = 30s;
 
-  // Returns the time until a stream releases a unit; zero or less if it has passed that unit.
-  using DelayEstimator = std::function<Duration(UnitIndex)>;
+  // Returns the time from `now` until a stream releases `unit`; zero or less if it has passed that unit.
+  using DelayEstimator = std::function<Duration(UnitIndex unit, TimePoint now)>;
 
   struct Key {
     ReplicaId replica{};
@@ -37,7 +37,7 @@ class ReconstructionCache {
    private:
     ReconstructionCache& cache_;
     ReplicaId replica_;
-    std::list<DelayEstimator>::iterator estimator_;
+    size_t index_;  // In the cache's estimators of `replica_`.
   };
 
   ReconstructionCache(Runtime runtime, size_t capacity_bytes);
@@ -55,13 +55,19 @@ class ReconstructionCache {
     ExpiryQueue::iterator expiry;
   };
 
+  struct Estimator {
+    DelayEstimator estimate_delay;
+    Reader* reader = nullptr;
+  };
+
   void EraseUnit(ExpiryQueue::iterator expiry);
   void EvictUnits();
 
   EventLoop& loop_;
   size_t capacity_bytes_;
   size_t byte_count_ = 0;
-  std::map<ReplicaId, std::list<DelayEstimator>> estimators_;
+  // In arrays, so that the cache misses of a search overlap.
+  std::map<ReplicaId, std::vector<Estimator>> estimators_;
   std::map<Key, Entry> entries_;
   ExpiryQueue expiries_;
   std::unique_ptr<Timer> timer_;

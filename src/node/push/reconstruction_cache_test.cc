@@ -16,7 +16,8 @@ class ReconstructionCacheTest : public testing::Test {
   SimulatedWorld world_;
   SimulatedProcess process_{world_, "node"};
   ReconstructionCache cache_{process_.runtime(), 200};
-  ReconstructionCache::Reader reader_{cache_, ReplicaId{1}, [](UnitIndex unit) { return unit * 1s; }};
+  ReconstructionCache::Reader reader_{cache_, ReplicaId{1},
+                                      [](UnitIndex unit, TimePoint /*now*/) { return unit * 1s; }};
 };
 
 TEST_F(ReconstructionCacheTest, KeepsOnlyUnitsThatAStreamNeedsSoon) {
@@ -34,6 +35,20 @@ TEST_F(ReconstructionCacheTest, EvictsTheUnitThatIsNeededLast) {
   EXPECT_TRUE(HasUnit(1));
   EXPECT_TRUE(HasUnit(5));
   EXPECT_FALSE(HasUnit(20));
+}
+
+TEST_F(ReconstructionCacheTest, ForgetsOnlyTheReadersThatHaveEnded) {
+  std::map<UnitIndex, ReconstructionCache::Reader> readers;  // Each needs only the unit that is its key.
+  for (const UnitIndex needed_unit : {40U, 41U, 42U, 43U}) {
+    readers.try_emplace(needed_unit, cache_, ReplicaId{1},
+                        [=](UnitIndex unit, TimePoint /*now*/) { return unit == needed_unit ? 5s : 0s; });
+  }
+  readers.erase(40);
+  readers.erase(43);
+  for (const UnitIndex unit : {40U, 41U, 42U, 43U}) {
+    OfferUnit(unit);
+    EXPECT_EQ(HasUnit(unit), readers.contains(unit)) << unit;
+  }
 }
 
 }  // namespace

@@ -25,8 +25,8 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
       timer_(loop_, [this] { UpdateDeliveries(); }) {
   for (const ReplicaLayout* track : {replica.get(), audio.get()}) {
     if (track == nullptr) continue;
-    cache_readers_.emplace_back(context.reconstructions, track->id, [this, track](UnitIndex unit) {
-      return schedule_.EstimateReleaseDelay(track->manifest.timeline, unit, loop_.Now());
+    cache_readers_.emplace_back(context.reconstructions, track->id, [this, track](UnitIndex unit, TimePoint now) {
+      return schedule_.EstimateReleaseDelay(track->manifest.timeline, unit, now);
     });
   }
   stream_.cost_share = stream_.GetBytesPerSecond() / replica->bytes_per_second;
