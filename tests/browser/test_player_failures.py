@@ -59,7 +59,9 @@ def test_failed_and_repeated_clicks_keep_one_playback(
         cluster.run("ingest", make_film(60), "--title", title)
     page = PlayerPage(browser, cluster, "hls")
     assert page.evaluate_script("document.activeElement === video")
-    playback_bitrate = wait_until(lambda: get_reserved_bitrate(cluster), "the gauge is updated")
+    # During its admission, the playback reserves only the share of a direct one.
+    wait_until(lambda: get_reserved_bitrate(cluster) > 0.5e6, "the gauge has the admitted playback")
+    playback_bitrate = get_reserved_bitrate(cluster)
 
     cluster.run("delete", "deleted")
     page.find_card("deleted").click()

@@ -23,6 +23,9 @@ constexpr Duration kHoldStep = 8s;
 constexpr Duration kMaxRequestGap = 4s;
 // The gateway does not see what a player behind a CDN has downloaded, and assumes this much unplayed media.
 constexpr Duration kAssumedCdnBuffer = 2min;
+// A player that stops also aborts its downloads, but the stop can overtake such a request and the end of its
+// connection. For this long after a stop, a download therefore waits instead of admitting the stream again.
+constexpr Duration kStopSettleDelay = 1s;
 constexpr size_t kMaxRequestCount = 64;
 
 }  // namespace
@@ -106,6 +109,10 @@ Task<PlaybackMedia*> Playback::AcquireMedia(RequestScope scope, decltype(&Stream
 }
 
 Task<PlaybackMedia*> Playback::Open(RequestScope scope, StreamAccess::Need need) {
+  while (loop_.Now() < GetStopSettleTime()) {
+    const Result<> woken = co_await waiter_.Wait(scope, "the player has stopped", GetStopSettleTime());
+    if (!woken) co_return ForwardError(woken);
+  }
   const bool had_reservation = has_reservation();
   Result<> reserved = ReserveUrl();
   if (reserved) reserved = ReserveCapacity();
@@ -316,6 +323,11 @@ TimePoint Playback::GetExpiryTime() const {
   return std::max(use_time_ + kUnusedTimeout, std::min(*media_end_time_ + kPlayerTimeout, use_time_ + kMaxStreamHold));
 }
 
+TimePoint Playback::GetStopSettleTime() const {
+  const std::optional<PlayerReport>& report = positions_.latest_report();
+  return report && report->state == PlayerState::kStopped ? report->receive_time + kStopSettleDelay : TimePoint::min();
+}
+
 void Playback::RenewHold() {
   const TimePoint now = loop_.Now();
   const TimePoint end_time = GetExpiryTime() - kReconnectGrace;
@@ -344,7 +356,7 @@ bool Playback::Update() {
   if (experience_) experience_->ExportMetrics();
   // The state of a playback that another gateway serves is kept for a while, since its requests may alternate.
   const bool may_return = !has_ended && lease->is_served_elsewhere() && loop_.Now() < use_time_ + kUnusedTimeout;
-  return !is_idle || has_reservation() || may_return;
+  return !is_idle || has_reservation() || may_return || loop_.Now() < GetStopSettleTime();
 }
 
 }  // namespace stripecast

@@ -91,6 +91,8 @@ class Playback {
   void StoreDownloadState(bool has_finished);
   // Returns when the player counts as gone.
   [[nodiscard]] TimePoint GetExpiryTime() const;
+  // Returns until when a download may be one that the player sent before its latest report, if that is a stop.
+  [[nodiscard]] TimePoint GetStopSettleTime() const;
   void RenewHold();
   // The mean bitrate of the highest tracks that the playback may use together.
   [[nodiscard]] double GetBitrate() const { return static_cast<double>(claims_.reserved_bits_per_second()); }

@@ -86,5 +86,5 @@ def test_padded_group_index_is_decimal(start_cluster):
         result = cluster.attempt("groups", *arguments)
         print(arguments, f"exit_status={result.returncode}", (result.stdout + result.stderr).strip())
     poll_until(lambda: len(poll_status(cluster)["groups"]) < 11, 3)
-    removed_groups = set(range(11)) - {group["group"] for group in poll_status(cluster)["groups"]}
+    removed_groups = set(range(11)) - {group["group"] for group in cluster.get_status()["groups"]}
     assert removed_groups <= {10}, f"removed_groups={removed_groups}"

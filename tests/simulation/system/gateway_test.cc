@@ -150,6 +150,23 @@ TEST_F(GatewayTest, ASegmentRequestDoesNotUndoAStopThatArrivesWhileItsGatewayLoa
   EXPECT_EQ(LookUpStream(claims).state(), "stopped");
 }
 
+TEST_F(GatewayTest, ASegmentRequestThatAStopHasOvertakenRestartsTheStreamOnlyIfThePlayerAwaitsIt) {
+  for (const bool is_abandoned : {true, false}) {
+    const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+    ASSERT_TRUE(Report(gateway_, claims, 10s, PlayerState::kStopped));
+    const auto is_aborted = std::make_shared<std::atomic<bool>>(false);
+    std::optional<Result<Playback::File>> segment;
+    gateway_.playbacks.GetPlayback(claims).ReadFile("0/0/3.m4s", claims, std::nullopt, is_aborted,
+                                                    [&](Result<Playback::File> file) { segment = std::move(file); });
+    world_.RunFor(200ms);
+    *is_aborted = is_abandoned;
+    world_.RunFor(3s);
+    EXPECT_EQ(segment.value().has_value(), !is_abandoned);
+    EXPECT_EQ(LookUpStream(claims).state(), is_abandoned ? "stopped" : "playing");
+    EXPECT_DOUBLE_EQ(gateway_.capacity.GetStatus().reserved_mbit, is_abandoned ? 0 : 0.4);
+  }
+}
+
 // The other gateway reaches no node, so it asks a head-end after 2 s, and no notice wakes its request.
 TEST_F(GatewayTest, AnAbortedSegmentRequestDoesNotUndoAStopAtAnotherGateway) {
   PartitionHost(other_gateway_.process.host(), ListHosts(world_, "node"), Direction::kBoth);
