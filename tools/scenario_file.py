@@ -53,6 +53,7 @@ class ClusterShape:
     metadata_members: int
     link_mbit: float
     disk_mib_s: float  # 0: unlimited.
+    disk_iops: int  # Of reads. 0: unlimited.
     cache_mib: float  # 0: unlimited.
     node_cores: int  # 0: the nodes share all cores with the other processes.
     reconstruction: str  # Empty: the servers' default.
@@ -206,7 +207,7 @@ def parse_cluster(root: Section) -> ClusterShape:
     section = root.get_section(
         "cluster",
         ["groups", "group_size", "spares", "headends", "link_mbit"],
-        ["metadata_members", "disk_mib_s", "cache_mib", "node_cores", "reconstruction", "nodes_per_host"]
+        ["metadata_members", "disk_mib_s", "disk_iops", "cache_mib", "node_cores", "reconstruction", "nodes_per_host"]
         + ["parity_count", "reserved_faults", "gateways", "gateway_link_mbit", "gateway_cache_mib", "gateway_cores"],
     )
     link_mbit = section.get_number("link_mbit", MIN_POSITIVE)
@@ -219,6 +220,7 @@ def parse_cluster(root: Section) -> ClusterShape:
         metadata_members=section.get_integer("metadata_members", 1, default=3),
         link_mbit=link_mbit,
         disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
+        disk_iops=section.get_integer("disk_iops", 1),
         cache_mib=section.get_number("cache_mib", 1),
         node_cores=section.get_integer("node_cores", 1),
         reconstruction=section.get_choice("reconstruction", RECONSTRUCTION_MODES, ""),

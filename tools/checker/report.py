@@ -142,6 +142,8 @@ def compute_min_viewers(scenario: Scenario) -> float:
     cluster = scenario.cluster
     bitrate_mbit = scenario.mean_bitrate_mbit + scenario.audio_track_count * AUDIO_TRACK_MBIT
     node_mbit = min(cluster.link_mbit / cluster.nodes_per_host, cluster.disk_mib_s * 8 or math.inf)
+    if cluster.disk_iops:  # A viewer reads a unit of its video and one of its audio every 2 s.
+        node_mbit = min(node_mbit, cluster.disk_iops * bitrate_mbit)
     mbit = min(cluster.slot_count * node_mbit * FULL_CHAIN_EFFICIENCY, MIN_HOST_MBIT)
     viewer_count = min(scenario.viewer_count, mbit / bitrate_mbit, MIN_HOST_VIEWER_COUNT)
     # Several gateways reserve for the loss of one. A cluster without gateways serves HTTP players in a peer's trial.

@@ -128,6 +128,8 @@ class Cluster:
                 self.node_control_group.set_cpu_limit(None)
             if self._shape.disk_mib_s:
                 node.set_disk_limit(self._shape.disk_mib_s)
+            if self._shape.disk_iops:
+                node.control_group.set_read_iops_limit(self._shape.disk_iops)
             if self._shape.cache_mib:
                 node.control_group.set_memory_limit(self._shape.cache_mib)
         for server in list_local(self.servers):

@@ -18,6 +18,7 @@ RPC_PORT, VIEWER_PORT, HTTP_PORT, UNIT_PORT = 7400, 7401, 7402, 7403
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
 KEY_FILE_NAME = "cluster.key"
 # The share of cluster.cache_mib, a node's whole memory, that its unit cache gets.
+UNLIMITED_IOPS = 10**9  # A limit on bytes alone gives a read no cost of its own.
 UNIT_CACHE_SHARE = 0.25
 
 
@@ -128,7 +129,9 @@ class Configurator:
             "link_mbit": self._shape.link_mbit,
         }
         if self._shape.disk_mib_s:
-            settings["disk_mib_s"] = self._shape.disk_mib_s
+            settings |= {"disk_mib_s": self._shape.disk_mib_s, "disk_iops": UNLIMITED_IOPS}
+        if self._shape.disk_iops:
+            settings["disk_iops"] = self._shape.disk_iops
         if self._shape.cache_mib:
             settings["cache_mib"] = settings["reserved_memory_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
         if self._shape.nodes_per_host == 1:

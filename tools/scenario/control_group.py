@@ -25,7 +25,7 @@ def find_block_device(directory: Path) -> str:
     device = directory.stat().st_dev
     path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
     if not path.exists():
-        raise ScenarioError(f"disk_mib_s needs a --data-directory on a block device, and {directory} is on none")
+        raise ScenarioError(f"a disk limit needs a --data-directory on a block device, and {directory} is on none")
     return (path / ("../dev" if (path / "partition").exists() else "dev")).read_text().strip()
 
 
@@ -48,6 +48,9 @@ class ControlGroup:
         value = f"{find_block_device(self._workspace)} {round(disk_mib_s * 2**20)}"
         self._write_setting("blkio", "throttle.read_bps_device", value)
         self._write_setting("blkio", "throttle.write_bps_device", value)
+
+    def set_read_iops_limit(self, disk_iops: int) -> None:
+        self._write_setting("blkio", "throttle.read_iops_device", f"{find_block_device(self._workspace)} {disk_iops}")
 
     def set_memory_limit(self, memory_mib: float) -> None:
         self._write_setting("memory", "limit_in_bytes", str(round(memory_mib * 2**20)))

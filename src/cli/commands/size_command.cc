@@ -76,6 +76,10 @@ class SizeCommand {
     add_number("--bitrate-deviation", deviation_share_, 0, 10, "Standard deviation between stripes, over the mean");
     add_number("--link-mbit", resources_.link_mbit, 1, 1e6, "The link rate of a node");
     add_number("--disk-mib-s", resources_.disk_mib_s, 1, 1e6, "The read rate of a node's disk");
+    add_number("--disk-iops", disk_iops_, 1, 1e12,
+               "Its random reads a second [100 up to 300 MiB/s, else 128 for each MiB/s]")
+        ->default_str("");
+    app.add_flag("--interleaved", is_interleaved_, "Titles have no separate audio track, which costs its own reads");
     add_number("--cpu-mbit", resources_.cpu_mbit, 1, 1e7, "What a node's CPUs can send: cpu_mbit of `status --json`")
         ->default_str("");
     add_number("--stock-share", stock_share_, 0, 1, "The share of viewers whose players fetch media from gateways");
@@ -107,7 +111,9 @@ class SizeCommand {
     if (stock_share_ + loader_share_ > 1 + 1e-9)
       ThrowError("--stock-share {} and --loader-share {} exceed 1 together", stock_share_, loader_share_);
     const std::optional<ClusterSize> size = ComputeSize(GroupLayout(scheme, resources_.reserved_faults));
-    if (!size) ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
+    if (!size)
+      ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit, --disk-mib-s or --disk-iops",
+                 bitrate_mbit_);
 
     std::vector<ClusterSize> sizes{*size};
     for (const GroupLayout layout : kComparedLayouts) {
@@ -163,15 +169,18 @@ class SizeCommand {
     GroupResources resources = resources_;
     resources.scheme = scheme;
     resources.reserved_faults = layout.reserved_fault_count();
+    resources.disk_iops = GetDiskIops(resources.disk_mib_s, disk_iops_);
     StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
                           .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
                           .mirror_level = std::min(mirror_level_, scheme.GetMaxMirrorLevel()),
-                          .viewer_xor = ViewerXor::kPrefixAndQ};
+                          .viewer_xor = ViewerXor::kPrefixAndQ,
+                          .audio = {.units_per_second = is_interleaved_ ? 0 : kTypicalUnitsPerSecond}};
     const double http_share = std::min(stock_share_ + loader_share_, 1.0);
     StreamLoad mean_load;
     mean_load.Add(ComputeStreamLoad(layout, profile), 1 - http_share);
     profile.viewer_xor = ViewerXor::kNone;
     mean_load.Add(ComputeStreamLoad(layout, profile), http_share);
+    resources = resources.WithReadsOf(mean_load);
     ClusterSize size{layout, ComputeMaxStreamCount(resources, mean_load)};
     if (size.group_capacity == 0) return std::nullopt;
     StreamLoad load;
@@ -199,6 +208,8 @@ class SizeCommand {
   double loader_share_ = 0;
   double gateway_link_mbit_ = 10'000;
   double gateway_cpu_mbit_ = HUGE_VAL;
+  double disk_iops_ = 0;
+  bool is_interleaved_ = false;
   uint32_t mirror_level_ = 0;
   double library_tb_ = 0;
   double disk_tb_ = 4;

@@ -21,7 +21,7 @@ constexpr double kUsableCacheShare = 0.5;
 
 bool IsPopular(const ReplicaUsage& usage, const GroupResources& resources) {
   return usage.reservation_count >= kMinPopularStreamCount &&
-         usage.bits_per_second >= kMinPopularShare * GetGroupRate(resources);
+         usage.bits_per_second >= kMinPopularShare * GetGroupRate(resources.WithReadsOf(usage.playing_load));
 }
 
 bool CanKeepUnits(const ReplicaShape& replica, const GroupResources& resources) {
@@ -53,15 +53,23 @@ void AdmissionForecast::VisitCohorts(const GroupResources& resources, const auto
 }
 
 StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const {
-  std::map<std::tuple<uint32_t, ViewerXor, double>, double> follower_rates;
+  std::map<std::tuple<uint32_t, ViewerXor, double>, std::pair<double, double>> follower_rates;
   VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
-    follower_rates[{key.mirror_level, key.viewer_xor, usage.shape.partial_saving}] +=
-        (cohort.stream_count - leader_count) * usage.shape.bits_per_second;
+    auto& [bits_per_second, units_per_second] =
+        follower_rates[{key.mirror_level, key.viewer_xor, usage.shape.partial_saving}];
+    bits_per_second += (cohort.stream_count - leader_count) * usage.shape.bits_per_second;
+    units_per_second +=
+        (cohort.stream_count - leader_count) * (usage.shape.map.unit_count / ToSeconds(usage.shape.duration));
   });
   StreamLoad load = table_.load();
-  for (const auto& [plan, rate] : follower_rates) {
+  for (const auto& [plan, rates] : follower_rates) {
     const auto [mirror_level, viewer_xor, partial_saving] = plan;
-    load.Add(ComputeChainLoad(resources.GetLayout(), {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
+    const StreamProfile followers{.bits_per_second = rates.first,
+                                  .mirror_level = mirror_level,
+                                  .viewer_xor = viewer_xor,
+                                  .partial_saving = partial_saving,
+                                  .units_per_second = rates.second};
+    load.Add(ComputeChainLoad(resources.GetLayout(), followers), -1);
   }
   return load;
 }
@@ -85,7 +93,7 @@ void AdmissionForecast::Rebuild(const GroupResources& resources, WallTime now) {
     const auto rate = static_cast<double>(fetching.bits_per_second);
     const double leader_share = std::min(1.0, static_cast<double>(leader_count) / fetching.stream_count);
     backlog_.AddStreams(schedules_.GetSchedule(usage.shape, key, now),
-                        MakeStreams(key.phase_s, rate, rate * leader_share, resources));
+                        MakeStreams(key.phase_s, rate, rate * leader_share, resources.WithReadsOf(usage.playing_load)));
     unit_count += usage.shape.map.unit_count;
   });
   max_age_ = std::max(kMinRebuildInterval, FromSeconds(unit_count / kMaxRebuiltUnitsPerSecond));
@@ -125,16 +133,18 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
     saved_load_ = saved_load;
     return std::nullopt;
   }
+  const GroupResources for_candidate =
+      resources.WithReadsOf(ComputeStreamLoad(resources.GetLayout(), candidate.profile));
   if (is_popular && replica.duration > Audience::kFillTime &&
-      !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(resources),
+      !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(for_candidate),
                                    resources.gateway_count)) {
     return Resource::kStartRate;
   }
-  if (refused_cohorts_.contains({replica.id, key}) || !TryAddBacklog(candidate, is_follower, resources, now)) {
+  if (refused_cohorts_.contains({replica.id, key}) || !TryAddBacklog(candidate, is_follower, for_candidate, now)) {
     refused_cohorts_.emplace(replica.id, key);
     is_refusal_provisional_ = schedules_.IsFetching();
     if (!is_refusal_provisional_) backlog_refusal_time_ = now;
-    return GetSlowestResource(resources);
+    return GetSlowestResource(for_candidate);
   }
   saved_load_ = saved_load;
   return std::nullopt;

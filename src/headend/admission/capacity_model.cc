@@ -29,10 +29,23 @@ constexpr double kCoveredOverheadShare = 0.01;
 constexpr double kCoveredDiscardShare = 0.03;
 constexpr double kMaxDiscardShare = 0.5;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
+// Fewer reads are the rounding error of a sum of loads.
+constexpr double kMinReadsPerSecond = 1e-3;
+
+DegradedCost GetMainTrackCost(GroupLayout layout, const StreamProfile& profile) {
+  return GetDegradedCost(layout.scheme(), profile.mirror_level, profile.viewer_xor, layout.reserved_fault_count());
+}
+
+// Each unit of each track is one read, and so is each input of a reconstruction, however short.
+double CountReadsPerSecond(GroupLayout layout, const StreamProfile& profile) {
+  const double video_count = profile.units_per_second * GetMainTrackCost(layout, profile).read_count;
+  const double audio_count = profile.audio.units_per_second * GetMainTrackCost(layout, {}).read_count;
+  return std::max(video_count, profile.lower_video_reads_per_second) +
+         profile.audio.reads_per_second.value_or(audio_count);
+}
 
 DegradedCost GetProfileCost(GroupLayout layout, const StreamProfile& profile) {
-  DegradedCost cost =
-      GetDegradedCost(layout.scheme(), profile.mirror_level, profile.viewer_xor, layout.reserved_fault_count());
+  DegradedCost cost = GetMainTrackCost(layout, profile);
   cost = {std::max(cost.transfer_count, profile.lower_video_cost.transfer_count),
           std::max(cost.read_count, profile.lower_video_cost.read_count)};
   cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
@@ -48,7 +61,10 @@ DegradedCost GetProfileCost(GroupLayout layout, const StreamProfile& profile) {
 double GetSurvivorCount(const GroupResources& resources) { return resources.GetLayout().GetSurvivorCount(); }
 
 double GetRawNodeRate(const GroupResources& resources, Resource resource) {
-  if (resource == Resource::kDisk) return resources.disk_mib_s * (8 << 20);
+  if (resource == Resource::kDisk) {
+    const double transfer_rate = resources.disk_mib_s * (8 << 20);
+    return transfer_rate / (1 + (transfer_rate / (resources.disk_iops * resources.mean_read_bits)));
+  }
   if (resource != Resource::kCpu) return GetLinkGoodput(resources.link_mbit);
   return resources.cpu_mbit > 0 ? 1e6 * resources.cpu_mbit : std::numeric_limits<double>::infinity();
 }
@@ -66,7 +82,7 @@ double GetFeedCost(const GroupResources& resources) { return GetProfileCost(reso
 // `variance`.
 double ComputeSurvivorShare(const GroupResources& resources, Resource resource, const StreamLoad& load,
                             double deviation_count, double variance) {
-  const double capacity = GetSurvivorCount(resources) * GetNodeRate(resources, resource);
+  const double capacity = GetSurvivorCount(resources) * GetNodeRate(resources.WithReadsOf(load), resource);
   const double feed_share = resources.feed_rate == 0 ? 0 : resources.feed_rate * GetFeedCost(resources) / capacity;
   if (std::round(load.stream_count) < 1 || load.played_rate <= 0) return feed_share;
   double rate = resource == Resource::kDisk ? load.disk_rate : load.link_rate;
@@ -91,6 +107,13 @@ double ComputeResourceShare(const GroupResources& resources, Resource resource, 
 
 }  // namespace
 
+GroupResources GroupResources::WithReadsOf(const StreamLoad& load) const {
+  GroupResources resources = *this;
+  if (load.reads_per_second >= kMinReadsPerSecond && load.disk_rate > 0)
+    resources.mean_read_bits = load.disk_rate / load.reads_per_second;
+  return resources;
+}
+
 void StreamLoad::Add(const StreamLoad& other, double weight) {
   link_rate += weight * other.link_rate;
   disk_rate += weight * other.disk_rate;
@@ -98,6 +121,7 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
   unit_second_moment += weight * other.unit_second_moment;
   played_rate += weight * other.played_rate;
   stream_count += weight * other.stream_count;
+  reads_per_second += weight * other.reads_per_second;
 }
 
 StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile) {
@@ -110,13 +134,16 @@ StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile) {
           .stripe_variance = stripe_variance,
           .unit_second_moment = (rate * rate) + (layout.scheme().data_count() * stripe_variance),
           .played_rate = rate,
-          .stream_count = 1};
+          .stream_count = 1,
+          .reads_per_second = CountReadsPerSecond(layout, profile)};
 }
 
 StreamLoad ComputeChainLoad(GroupLayout layout, const StreamProfile& profile) {
   const DegradedCost cost = GetProfileCost(layout, profile);
   return {.link_rate = profile.bits_per_second * (cost.transfer_count - 1),
-          .disk_rate = profile.bits_per_second * (cost.read_count - 1)};
+          .disk_rate = profile.bits_per_second * (cost.read_count - 1),
+          .reads_per_second =
+              CountReadsPerSecond(layout, profile) - profile.units_per_second - profile.audio.units_per_second};
 }
 
 double GetNodeRate(const GroupResources& resources, Resource resource) {
@@ -175,7 +202,8 @@ double ComputeSpareFeedRate(const GroupResources& resources, const StreamLoad& l
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length, bool has_long_units) {
   const double lead_s = kViewerBufferSeconds - (has_long_units ? kMaxUnitSeconds : kUnitSeconds);
-  return 2 * 8.0 * unit_length <= (lead_s - kFailoverSeconds) * GetNodeRate(resources, GetSlowestResource(resources));
+  const GroupResources for_unit = resources.WithReadsOf({.disk_rate = 8.0 * unit_length, .reads_per_second = 1});
+  return 2 * 8.0 * unit_length <= (lead_s - kFailoverSeconds) * GetNodeRate(for_unit, GetSlowestResource(for_unit));
 }
 
 }  // namespace stripecast

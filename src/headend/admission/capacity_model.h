@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "base/refusal.h"
@@ -9,9 +10,15 @@
 
 namespace stripecast {
 
+constexpr double kTypicalUnitsPerSecond = 0.5;
+
+struct StreamLoad;
+
 // What a group offers. The rates are those of its weakest node, which survives the worst reserved failure.
 struct GroupResources {
   [[nodiscard]] GroupLayout GetLayout() const { return GroupLayout(scheme, reserved_faults); }
+  // Returns a copy with the mean_read_bits of `load`, if that has any reads.
+  [[nodiscard]] GroupResources WithReadsOf(const StreamLoad& load) const;
 
   ErasureScheme scheme{8};
   double link_mbit = 0;
@@ -26,6 +33,9 @@ struct GroupResources {
   uint32_t reserved_faults = 0;  // See GroupLayout.
   uint32_t gateway_count = 0;
   double feed_rate = 0;  // The sum of bitrates that partial copies in other groups may read through from this one.
+  // Each read takes 1 / disk_iops seconds besides its transfer, so a disk's rate depends on the length of its reads.
+  double disk_iops = std::numeric_limits<double>::infinity();
+  double mean_read_bits = 8e6;
 };
 
 // The part of a stream's bitrate that comes from a separate audio track. It gains nothing from a prefix.
@@ -33,6 +43,8 @@ struct AudioProfile {
   double bits_per_second = 0;
   bool is_relayed = false;           // The video's sender fetches it from another node.
   std::optional<DegradedCost> cost;  // If absent, that without mirror layers.
+  double units_per_second = 0;
+  std::optional<double> reads_per_second;  // Likewise.
 };
 
 struct StreamProfile {
@@ -43,6 +55,8 @@ struct StreamProfile {
   double partial_saving = 0;  // See proto::RenditionInfo.
   AudioProfile audio;
   DegradedCost lower_video_cost;  // The highest of the lower renditions', for each bit of the reserved one.
+  double units_per_second = kTypicalUnitsPerSecond;
+  double lower_video_reads_per_second = 0;  // The highest of the lower renditions'.
 };
 
 // The work that a set of streams gives a whole group under its reserved faults, in bits per second. Loads add up.
@@ -56,6 +70,7 @@ struct StreamLoad {
   double unit_second_moment = 0;
   double played_rate = 0;
   double stream_count = 0;
+  double reads_per_second = 0;  // The number of disk reads that make up `disk_rate`.
 };
 
 StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile);
@@ -63,7 +78,8 @@ StreamLoad ComputeStreamLoad(GroupLayout layout, const StreamProfile& profile);
 // Returns the part of ComputeStreamLoad that a stream saves if the nodes have kept its reconstructions.
 StreamLoad ComputeChainLoad(GroupLayout layout, const StreamProfile& profile);
 
-// Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.
+// Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second. That of the disk, and
+// all rates that derive from it, are for reads of resources.mean_read_bits.
 double GetNodeRate(const GroupResources& resources, Resource resource);
 Resource GetSlowestResource(const GroupResources& resources);
 // Returns the sum of the survivors' rates of the slowest resource.

@@ -41,6 +41,45 @@ TEST(CapacityModelTest, SlowDiskLimitsAFastLink) {
   EXPECT_EQ(CountStreams(MakeResources(10000, 120, true), kPrefixXor), 1114);
 }
 
+TEST(CapacityModelTest, AReadCostsItsOverheadBesidesItsBytes) {
+  GroupResources resources = MakeResources(10000, 200);
+  resources.disk_iops = 125;
+  const auto get_mib_per_second = [&](double bits_per_second) {
+    const StreamLoad load = ComputeStreamLoad(resources.GetLayout(), {.bits_per_second = bits_per_second});
+    return GetNodeRate(resources.WithReadsOf(load), Resource::kDisk) / (8 << 20);
+  };
+  EXPECT_NEAR(get_mib_per_second(4e6), 74.7, 0.1);
+  EXPECT_NEAR(get_mib_per_second(0.4e6), 11.2, 0.1);
+  // Seven survivors at 96%, 1.75 reads of 8.48 ms every 2 s.
+  EXPECT_EQ(CountStreams(resources, {.bits_per_second = 0.4e6}), 905);
+}
+
+TEST(CapacityModelTest, CountsTheReadsOfEachTrackAndOfItsReconstructions) {
+  const GroupLayout layout = MakeResources(1400).GetLayout();
+  StreamProfile profile{.bits_per_second = 0.5e6,
+                        .viewer_xor = ViewerXor::kPrefix,
+                        .audio = {.bits_per_second = 0.1e6, .units_per_second = 0.25},
+                        .units_per_second = 1};
+  EXPECT_NEAR(ComputeStreamLoad(layout, profile).reads_per_second, 1.375 + (0.25 * 1.75), 1e-6);
+  EXPECT_NEAR(ComputeChainLoad(layout, profile).reads_per_second, 0.375 + (0.25 * 0.75), 1e-6);
+  profile.lower_video_reads_per_second = 1.75;
+  profile.audio.reads_per_second = 0.25;
+  EXPECT_NEAR(ComputeStreamLoad(layout, profile).reads_per_second, 2, 1e-6);
+}
+
+TEST(CapacityModelTest, TheDisksTimeForAMixOfBitratesIsTheSumOfItsParts) {
+  GroupResources resources = MakeResources(10000, 200);
+  resources.disk_iops = 100;
+  StreamLoad low_load;
+  StreamLoad high_load;
+  low_load.Add(ComputeStreamLoad(resources.GetLayout(), {.bits_per_second = 0.4e6}), 300);
+  high_load.Add(ComputeStreamLoad(resources.GetLayout(), {.bits_per_second = 8e6}), 100);
+  StreamLoad sum = low_load;
+  sum.Add(high_load, 1);
+  EXPECT_NEAR(ComputeNodeShare(resources, sum),
+              ComputeNodeShare(resources, low_load) + ComputeNodeShare(resources, high_load), 1e-9);
+}
+
 TEST(CapacityModelTest, FewViewersGetAWiderMargin) {
   EXPECT_LT(ComputeLinkEfficiency(20, kPrefixXor), 0.65 * ComputeLinkEfficiency(1400, kPrefixXor));
   EXPECT_GT(CountStreams(MakeResources(20), kPrefixXor), 10);

@@ -6,6 +6,7 @@
 
 #include "headend/accounts/shard_entry.h"
 #include "headend/admission/mirror_pricing.h"
+#include "protocol/capacity.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {
@@ -89,13 +90,15 @@ GroupResources GroupAdmission::GetResources() const {
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
+    resources.disk_iops =
+        std::min(resources.disk_iops, GetDiskIops(slot.properties.disk_mib_s(), slot.properties.disk_iops()));
     resources.cache_bytes = std::min(resources.cache_bytes, slot.properties.cache_mib() * 0x1p20);
   }
   for (SlotIndex slot = 0; slot < view.slots.size(); ++slot) {
     if (HasSlot(view.GetFaultySlots(), slot)) continue;
     resources.excess_rate = std::max(resources.excess_rate, 1e6 * view.slots[slot].status.delivery().excess_mbit());
   }
-  return resources;
+  return resources.WithReadsOf(table_.load());
 }
 
 void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done) {
@@ -133,10 +136,11 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           std::popcount(failed_slots)));
   }
   if (!CanSendUnit(resources, rendition->max_unit_length(), /*has_long_units=*/!rendition->allows_look_ahead())) {
-    return done(MakeRefusalError(
-        {GetSlowestResource(resources), RefusalLog::kMaxRetryDelay},
-        fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
-                    title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
+    return done(MakeRefusalError({GetSlowestResource(resources), RefusalLog::kMaxRetryDelay},
+                                 fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {}, disk_mib_s "
+                                             "= {} and disk_iops = {} in group {}",
+                                             title->name(), rendition->max_unit_length(), resources.link_mbit,
+                                             resources.disk_mib_s, resources.disk_iops, group_)));
   }
   const Reservation reservation = MakeReservation(context_.catalog, record, table_.layout());
   const Reservation* const held = FindReservation(GetStreamId(record));

@@ -43,16 +43,21 @@ std::vector<PricedTrack> ListPricedTracks(const proto::TitleRecord& title, const
     const auto kind =
         info.has_track() ? version.tracks(static_cast<int>(info.track())).kind() : proto::TrackInfo::VIDEO;
     const double rate = GetMeanBitrate(*FindStorageInfo(title, *replica));
-    if (kind == proto::TrackInfo::AUDIO && ticket.audio_replica_id() != 0) {
-      tracks.push_back({GetReplicaId(*replica), /*is_audio=*/true, rate, /*demand=*/rate});
+    PricedTrack track{.id = GetReplicaId(*replica),
+                      .is_audio = kind == proto::TrackInfo::AUDIO,
+                      .bits_per_second = rate,
+                      .demand = rate,
+                      .units_per_second = GetUnitRate(*FindStorageInfo(title, *replica))};
+    if (track.is_audio && ticket.audio_replica_id() != 0) {
+      tracks.push_back(track);
       max_audio_rate = std::max(max_audio_rate, rate);
       audio_weight += rate;
     } else if (kind == proto::TrackInfo::VIDEO) {
       // How far it can cost more than a fully mirrored highest one, which is 1 if their bitrates are equal.
       const double excess_share = max_cost > 1 ? ((rate * max_cost / main_rate) - 1) / (max_cost - 1) : 0;
-      tracks.push_back({GetReplicaId(*replica), /*is_audio=*/false, rate,
-                        /*demand=*/rate * std::max(excess_share, kMinLowerVideoShare)});
-      video_weight += tracks.back().demand;
+      track.demand *= std::max(excess_share, kMinLowerVideoShare);
+      tracks.push_back(track);
+      video_weight += track.demand;
     }
   }
   for (PricedTrack& track : tracks)
@@ -92,17 +97,25 @@ void MirrorPricing::ComputePrice(Reservation& reservation) {
   StreamProfile& profile = reservation.profile;
   profile.mirror_level = ClampLevel(reservation.replica.id, profile.mirror_level);
   profile.lower_video_cost = {};
+  profile.lower_video_reads_per_second = 0;
   profile.audio.cost.reset();
+  profile.audio.reads_per_second.reset();
   for (PricedTrack& track : reservation.priced_tracks) {
     track.mirror_level = ClampLevel(track.id, track.mirror_level);
     const double reserved_rate = track.is_audio ? profile.audio.bits_per_second : reservation.replica.bits_per_second;
     if (reserved_rate == 0) continue;
-    if (track.is_audio && !profile.audio.cost) profile.audio.cost.emplace();
+    if (track.is_audio && !profile.audio.cost) {
+      profile.audio.cost.emplace();
+      profile.audio.reads_per_second = 0;
+    }
     DegradedCost& max_cost = track.is_audio ? *profile.audio.cost : profile.lower_video_cost;
     const DegradedCost cost = GetRequestCost(layout_, track.mirror_level);
     const double share = track.bits_per_second / reserved_rate;
     max_cost = {std::max(max_cost.transfer_count, share * cost.transfer_count),
                 std::max(max_cost.read_count, share * cost.read_count)};
+    // Unlike its bits, a track's number of reads does not fall with its bitrate.
+    double& max_reads = track.is_audio ? *profile.audio.reads_per_second : profile.lower_video_reads_per_second;
+    max_reads = std::max(max_reads, track.units_per_second * cost.read_count);
   }
 }
 

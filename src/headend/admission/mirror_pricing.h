@@ -8,6 +8,10 @@
 
 namespace stripecast {
 
+inline double GetUnitRate(const proto::RenditionInfo& rendition) {
+  return rendition.unit_count() / ToSeconds(Duration(rendition.duration_us()));
+}
+
 // Returns Reservation::priced_tracks for a `ticket` of `title` whose viewer requests its units. `main_rate` is the mean
 // bitrate of the ticket's own replica.
 std::vector<PricedTrack> ListPricedTracks(const proto::TitleRecord& title, const proto::Ticket& ticket,

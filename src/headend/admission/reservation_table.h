@@ -33,6 +33,7 @@ struct PricedTrack {
   // The part of the stream's bitrate that counts for this replica instead of the main one, so that it gets layers too.
   double demand = 0;
   uint32_t mirror_level = 0;
+  double units_per_second = 0;
 };
 
 struct Reservation {

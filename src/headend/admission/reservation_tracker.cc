@@ -30,7 +30,8 @@ AudioProfile GetAudioProfile(const proto::TitleRecord& title, const proto::Ticke
   const proto::TrackInfo& audio = version.tracks(static_cast<int>(replica->info().track()));
   const proto::TrackInfo& video = version.tracks(static_cast<int>(FindMainTrack(version, ticket).value()));
   return {.bits_per_second = GetMeanBitrate(audio.storage()),
-          .is_relayed = !IsAdaptive(ticket) && audio.boundary_hash() != video.boundary_hash()};
+          .is_relayed = !IsAdaptive(ticket) && audio.boundary_hash() != video.boundary_hash(),
+          .units_per_second = GetUnitRate(audio.storage())};
 }
 
 }  // namespace
@@ -70,7 +71,8 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
                   .mirror_level = ticket.mirror_level(),
                   .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefixAndQ : ViewerXor::kNone,
                   .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0,
-                  .audio = GetAudioProfile(title, ticket)},
+                  .audio = GetAudioProfile(title, ticket),
+                  .units_per_second = GetUnitRate(rendition)},
       .phase = GetUpdateTime(record) - Duration(record.position_us()),
       .covered_replicas = std::move(covered_replicas),
       .pauses_without_connection = PausesWithoutConnection(record),

@@ -7,6 +7,7 @@
 
 #include "headend/cluster/restored_nodes.h"
 #include "protocol/address.h"
+#include "protocol/capacity.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -75,15 +76,19 @@ const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> 
   uint64_t needed_bytes = 0;
   double link_mbit = std::numeric_limits<double>::infinity();
   double disk_mib_s = link_mbit;
+  double disk_iops = link_mbit;
+  const auto get_iops = [](const auto& node) { return GetDiskIops(node.disk_mib_s(), node.disk_iops()); };
   for (int other = 0; other < group.config.slots_size(); ++other) {
     const SlotView& view = group.slots[other];
     if (other != slot) needed_bytes = std::max(needed_bytes, view.status.storage().stored_bytes());
     link_mbit = std::min(link_mbit, view.properties.link_mbit());
     disk_mib_s = std::min(disk_mib_s, view.properties.disk_mib_s());
+    disk_iops = std::min(disk_iops, get_iops(view.properties));
   }
   const auto get_rank = [&](const Spare& spare) {
     const proto::NodeProperties& node = spare.properties;
-    const double rate_share = std::min({1.0, node.link_mbit() / link_mbit, node.disk_mib_s() / disk_mib_s});
+    const double rate_share =
+        std::min({1.0, node.link_mbit() / link_mbit, node.disk_mib_s() / disk_mib_s, get_iops(node) / disk_iops});
     return std::pair(!IsDomainOfOtherSlot(group.config, slot, node.failure_domain()), rate_share);
   };
   const Spare* best = nullptr;

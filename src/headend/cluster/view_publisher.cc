@@ -27,6 +27,7 @@ proto::NodeProperties InferSlotProperties(const ClusterRecords& records, const p
     if (const auto* peer = records.FindNode(NodeId{slot.node_id()})) {
       properties.set_link_mbit(peer->link_mbit());
       properties.set_disk_mib_s(peer->disk_mib_s());
+      properties.set_disk_iops(peer->disk_iops());
       properties.set_cache_mib(peer->cache_mib());
     }
   }

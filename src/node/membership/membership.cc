@@ -48,6 +48,7 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
   properties.set_public_url(options.public_url);
   properties.set_link_mbit(options.link_mbit);
   properties.set_disk_mib_s(options.disk_mib_s);
+  properties.set_disk_iops(options.disk_iops);
   properties.set_cache_mib(options.cache_mib);
   properties.set_process_id(options.process_id);
   properties.set_data_directory(options.data_directory);

@@ -137,9 +137,9 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
   load.set_pause_share(static_cast<float>(pause_meter_.share()));
   load.set_egress_bytes_per_second(static_cast<float>(egress_bytes_per_second_));
   if (GetBacklog(WorkClass::kExcess) > 0s) excess_time_ = now;
-  const bool has_room =
-      now < excess_time_ + kShortfallDuration &&
-      reserved_bytes_per_second_ < kMaxUnaffectedShare * disk.GetCapacityShare() * disk.max_bytes_per_second();
+  const bool has_room = now < excess_time_ + kShortfallDuration &&
+                        reserved_bytes_per_second_ < kMaxUnaffectedShare * disk.GetCapacityShare() *
+                                                         disk.read_efficiency() * disk.max_bytes_per_second();
   load.set_capacity_share(has_room ? 1 : static_cast<float>(disk.GetCapacityShare()));
   if (egress.GetConfirmedRate() < kMinCapacityShare * egress.max_bytes_per_second())
     slow_link_end_time_ = now + kShortfallDuration;

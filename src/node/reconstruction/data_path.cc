@@ -29,7 +29,7 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
       membership_(membership),
       egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s),
               MachineLink::Create(context.options, loop_.Now())),
-      disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
+      disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s, context.options.disk_iops,
                       FromSeconds(context.options.delivery.slack_guard_s), egress_),
       piece_reader_(context, store, disk_scheduler_),
       chain_executor_(context, membership, store, piece_reader_, disk_scheduler_, egress_) {}

@@ -1,5 +1,7 @@
 #include "node/scheduling/disk_scheduler.h"
 
+#include "protocol/capacity.h"
+
 namespace stripecast {
 namespace {
 
@@ -8,13 +10,15 @@ int ComputeQueueDepth(double disk_mib_s) { return static_cast<int>(std::clamp(di
 
 }  // namespace
 
-DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard,
+DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, double disk_iops, Duration slack_guard,
                              EgressScheduler& egress)
     : loop_(runtime.loop),
       disk_(disk),
       egress_(egress),
       max_active_read_count_(ComputeQueueDepth(disk_mib_s)),
-      max_bytes_per_second_(std::min(disk_mib_s * (1 << 20), egress.max_bytes_per_second())),
+      disk_bytes_per_second_(disk_mib_s * (1 << 20)),
+      read_overhead_bytes_(disk_bytes_per_second_ / GetDiskIops(disk_mib_s, disk_iops)),
+      max_bytes_per_second_(std::min(disk_bytes_per_second_, egress.max_bytes_per_second())),
       queue_(max_bytes_per_second_, slack_guard, loop_.Now()),
       payload_meter_(max_bytes_per_second_, loop_.Now()),
       capacity_meter_(payload_meter_),
@@ -25,19 +29,23 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
 
 DiskScheduler::OperationId DiskScheduler::Read(ReadRequest request, Completion<DiskRead> done) {
   const Priority priority = request.priority;
-  const size_t length = request.length;
-  return Enqueue(priority, length, [this, request = std::move(request), done = std::move(done)]() mutable {
-    ++active_read_count_;
-    disk_.Read(request.path, request.offset, request.length,
-               lifetime_.Bind([this, done = std::move(done)](Result<DiskRead> read) mutable {
-                 --active_read_count_;
-                 if (read && !read->was_cached) {
-                   device_read_bytes_.Increment(static_cast<double>(read->data.buffer.size()));
-                 }
-                 done(std::move(read));
-                 StartOperations();
-               }));
-  });
+  const double disk_byte_count = static_cast<double>(request.length) + read_overhead_bytes_;
+  const size_t byte_count =
+      std::max(request.length, static_cast<size_t>(disk_byte_count * (max_bytes_per_second_ / disk_bytes_per_second_)));
+  return Enqueue(priority, byte_count,
+                 [this, byte_count, request = std::move(request), done = std::move(done)]() mutable {
+                   excess_byte_count_ += static_cast<double>(byte_count - request.length);
+                   ++active_read_count_;
+                   disk_.Read(request.path, request.offset, request.length,
+                              lifetime_.Bind([this, done = std::move(done)](Result<DiskRead> read) mutable {
+                                --active_read_count_;
+                                if (read && !read->was_cached) {
+                                  device_read_bytes_.Increment(static_cast<double>(read->data.buffer.size()));
+                                }
+                                done(std::move(read));
+                                StartOperations();
+                              }));
+                 });
 }
 
 void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
@@ -56,6 +64,7 @@ void DiskScheduler::Cancel(OperationId id) {
 void DiskScheduler::MeasureServiceRate() {
   egress_.UpdateEstimate();
   was_busy_ = !std::exchange(was_queue_empty_, false) && !operations_.empty();
+  read_efficiency_ = 1 - (std::exchange(excess_byte_count_, 0) / std::max(started_byte_count_, 1.0));
   // The link also carries data from caches, and a hop may read several pieces for one transfer.
   const double sent_bytes = egress_.GetSentByteCount() - std::exchange(sent_byte_count_, egress_.GetSentByteCount());
   const double payload_bytes = std::max(sent_bytes, std::exchange(started_byte_count_, 0));

@@ -29,7 +29,7 @@ class DiskSchedulerTest : public testing::Test {
   SimulatedWorld world_;
   SimulatedProcess node_{world_, "node"};
   EgressScheduler egress_{node_.runtime(), 100, 1s};
-  DiskScheduler scheduler_{node_.runtime(), node_.disk(), 1, 1s, egress_};
+  DiskScheduler scheduler_{node_.runtime(), node_.disk(), 1, /*disk_iops=*/1e9, 1s, egress_};
   std::vector<DiskScheduler::OperationId> ids_;
   std::vector<int> completed_indexes_;
 };
@@ -67,6 +67,22 @@ TEST_F(DiskSchedulerTest, MeasuresASlowDiskOnlyWhileReadsWait) {
   EXPECT_NEAR(scheduler_.GetCapacityShare(), 0.5, 0.06);
   MeasureFor(10s);
   EXPECT_NEAR(scheduler_.GetCapacityShare(), 1, 0.01);
+}
+
+TEST_F(DiskSchedulerTest, ADiskThatIsBusyWithShortReadsHasItsFullCapacity) {
+  world_.RunFor(10s);
+  node_.host().disk_read_overhead = 50ms;
+  DiskScheduler scheduler(node_.runtime(), node_.disk(), /*disk_mib_s=*/1, /*disk_iops=*/20, 1s, egress_);
+  for (int index = 0; index < 106; ++index)
+    scheduler.Read({"file", 0, kReadLength / 5, {WorkClass::kDeferred}}, [](const Result<DiskRead>&) {});
+  // Six are in progress, and each takes 50 + 12.5 ms.
+  EXPECT_NEAR(ToSeconds(scheduler.queue().GetBacklog({WorkClass::kDeferred})), 6.25, 0.01);
+  for (int index = 0; index < 16; ++index) {
+    world_.RunFor(250ms);
+    scheduler.MeasureServiceRate();
+  }
+  EXPECT_GT(scheduler.GetCapacityShare(), 0.9);
+  EXPECT_NEAR(scheduler.read_efficiency(), 0.2, 0.01);
 }
 
 }  // namespace

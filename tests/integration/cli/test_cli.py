@@ -209,6 +209,17 @@ def test_size_follows_the_tighter_of_viewers_and_storage() -> None:
     assert compute_size("--library-tb", 630, "--disk-tb", 9)["groups"] == 12
 
 
+def test_size_counts_the_reads_of_a_hard_disk() -> None:
+    def count_viewers(*arguments: object) -> int:
+        result = run_program("size", "--json", "--viewers", 1, "--bitrate-mbit", 0.4, "--disk-mib-s", 200, *arguments)
+        return int(json.loads(result.stdout)["viewers_per_group"])
+
+    # Seven survivors at 87%; every 2 s, 1.375 reads of video and 1.75 of audio.
+    assert count_viewers() == count_viewers("--disk-iops", 100) == pytest.approx(7 * 87 * 2 / 3.125, rel=0.1)
+    assert count_viewers("--interleaved") == pytest.approx(7 * 87 * 2 / 1.375, rel=0.1)
+    assert count_viewers("--disk-iops", 90000) > 30 * count_viewers()
+
+
 def test_size_compares_the_layouts_and_their_probabilities_of_loss() -> None:
     arguments = ["size", "--viewers", 50000, "--group-size", 12, "--parity-count", 2]
     size = json.loads(run_program(*arguments, "--json").stdout)

@@ -7,6 +7,7 @@
 #include "client/api/stream_api.h"
 #include "client/viewer/viewer.h"
 #include "headend/catalog/title_record.h"
+#include "protocol/capacity.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/simulation_log.h"
@@ -96,6 +97,7 @@ ClusterPlan MakeClusterPlan(const CrowdOptions& options) {
   plan.headend.admission.reconnect_grace = 2 * (FromSeconds(options.arrival_duration_s) + kTailDuration);
   plan.node.link_mbit = options.link_mbit / options.scale;
   plan.node.disk_mib_s = options.disk_mib_s / options.scale;
+  plan.node.disk_iops = GetDiskIops(options.disk_mib_s, /*disk_iops=*/0);
   return plan;
 }
 

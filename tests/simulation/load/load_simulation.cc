@@ -28,6 +28,7 @@ constexpr double kReceiveWindow = 128 << 10;
 constexpr double kRemoteReceiveWindow = 1 << 20;
 // The viewers start at a multiple of this, so that the times in the log are easy to relate to the scenario's.
 constexpr Duration kStartAlignment = 100s;
+constexpr double kUnlimitedIops = 1e9;
 
 ClusterPlan MakeClusterPlan(const Json& shape) {
   ClusterPlan plan{shape.at("groups"), shape.at("spares"), shape.at("headends")};
@@ -37,6 +38,7 @@ ClusterPlan MakeClusterPlan(const Json& shape) {
   plan.headend.admission.reconstruction = shape.value("reconstruction", plan.headend.admission.reconstruction);
   plan.node.link_mbit = shape.at("link_mbit");
   plan.node.disk_mib_s = shape.value("disk_mib_s", plan.node.disk_mib_s);
+  plan.node.disk_iops = shape.value("disk_iops", shape.contains("disk_mib_s") ? kUnlimitedIops : 0);
   return plan;
 }
 
@@ -97,6 +99,7 @@ class LoadSimulation {
       host.max_unsent_length = std::max<size_t>(static_cast<size_t>(host.link_mbit * kUnsentBytesPerMbit), 8192);
       host.reports_local_drops = !conditions_.at("silent_drops");
       host.disk_mib_s = scenario_.at("cluster").value("disk_mib_s", 10'000.0);
+      host.disk_read_overhead = FromSeconds(1 / scenario_.at("cluster").value("disk_iops", kUnlimitedIops));
       host.cpu_quota = &node_quota_;
     }
   }

@@ -63,7 +63,7 @@ class DataPathFixture : public testing::Test {
 
   SimulatedWorld world_;
   SimulatedProcess node_{world_, "node"};
-  NodeOptions options_{.link_mbit = 100, .disk_mib_s = 10};
+  NodeOptions options_{.link_mbit = 100, .disk_mib_s = 10, .disk_iops = 1e9};
   KeyRing keys_{"test", 1, {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
   std::unique_ptr<RpcServer> rpc_server_ = RpcServer::Listen(node_.runtime(), "node:1", keys_).value();
   std::unique_ptr<RpcClient> rpc_client_ = RpcClient::Create(node_.runtime(), [] { return std::string(); });

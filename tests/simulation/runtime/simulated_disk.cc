@@ -10,6 +10,8 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(SimulatedLoop& loop) : loop_(loop), files_(loop.host().file_system) {}
 
   void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) override {
+    const double overhead_length = ToSeconds(loop_.host().disk_read_overhead) * loop_.host().disk_mib_s * (1 << 20);
+    if (overhead_length > 0) Enqueue({overhead_length, [] {}});
     Submit(length, std::move(done), [=, this]() -> Result<DiskRead> {
       if (loop_.host().has_transient_read_errors) return MakeError(ErrorCode::kUnavailable, "cannot open \"{}\"", path);
       const auto data = files_.ReadFile(path);
@@ -84,7 +86,11 @@ class SimulatedDisk final : public Disk {
       loop_.PostAfter(DrawLatency(),
                       [done = std::move(done), result = operation()]() mutable { done(std::move(result)); });
     };
-    queue_.push_back({static_cast<double>(transfer_length), std::move(complete)});
+    Enqueue({static_cast<double>(transfer_length), std::move(complete)});
+  }
+
+  void Enqueue(QueuedOperation operation) {
+    queue_.push_back(std::move(operation));
     if (queue_.size() == 1) ScheduleOperations();
   }
 
