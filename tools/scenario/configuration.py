@@ -18,8 +18,8 @@ RPC_PORT, VIEWER_PORT, HTTP_PORT, UNIT_PORT = 7400, 7401, 7402, 7403
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
 KEY_FILE_NAME = "cluster.key"
 # The share of cluster.cache_mib, a node's whole memory, that its unit cache gets.
-UNLIMITED_IOPS = 10**9  # A limit on bytes alone gives a read no cost of its own.
 UNIT_CACHE_SHARE = 0.25
+UNLIMITED_IOPS = 10**9  # A limit on bytes alone gives a read no cost of its own.
 
 
 @dataclass(frozen=True)
