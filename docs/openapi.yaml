@@ -1120,6 +1120,8 @@ components:
             properties:
               name: {type: string}
               pid: {type: integer}
+              instance_id: *instance_id
+              machine: *server_machine
               url: {type: string}
               rpc_address: {type: string}
               state: {enum: [up, down]}
@@ -1141,6 +1143,7 @@ components:
           enum: [active, rebuilding, suspected, disk_failed, down, spare, replaced, orphaned]
           description: See failure-handling.md.
         pid: {type: [integer, "null"], description: Of the last process that registered.}
+        instance_id: {type: [string, "null"], description: Different for each start of the process; null while it is down.}
         machine: {type: string, description: The node's own name if it has no machine file.}
         disk: {type: [string, "null"], description: The disk's name in the machine file.}
         data_directory: {type: string}

@@ -32,6 +32,7 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "reconnect": (["fraction"], []),
     "ingest": (["titles"], []),
     "revoke": (["accounts", "over_s"], []),
+    "rolling_restart": ([], ["down_s"]),
 }
 MIN_POSITIVE = 1e-6
 MAX_RENDITION_COUNT, MAX_AUDIO_TRACK_COUNT = 16, 16
@@ -106,6 +107,7 @@ class Event:
     titles: int = 0
     accounts: int = 0
     over_s: float = 0
+    down_s: float = 0
 
     def congests_shard(self, shard_index: int) -> bool:
         return shard_index % PATH_COUNT < round(self.fraction * PATH_COUNT)
@@ -314,6 +316,7 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
         titles=section.get_integer("titles"),
         accounts=section.get_integer("accounts"),
         over_s=section.get_number("over_s"),
+        down_s=section.get_number("down_s"),
     )
     repeat, every_s = section.get_integer("repeat", 1, 100_000, default=1), section.get_number("every_s", MIN_POSITIVE)
     if repeat > 1 and not every_s:

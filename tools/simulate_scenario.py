@@ -49,7 +49,7 @@ def is_supported(event: Event) -> bool:
     has_supported_target = not event.target or (event.target.startswith("node:") and not event.target.endswith("*"))
     return (
         has_supported_target
-        and event.action not in ("corrupt", "fail_files", "ingest", "revoke")
+        and event.action not in ("corrupt", "fail_files", "ingest", "revoke", "rolling_restart")
         and event.disk != "stale"
     )
 

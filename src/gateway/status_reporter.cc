@@ -25,6 +25,8 @@ StatusReporter::StatusReporter(Runtime runtime, const KeyRing& keys, const Gatew
       keys_(keys),
       capacity_(capacity),
       name_(options.name),
+      machine_(options.machine),
+      instance_id_(fmt::format("{:016x}", runtime.loop.GenerateRandom())),
       timer_(runtime.loop.CreateTimer([this] { SendStatus(); })) {
   for (const std::string& url : options.headends) headends_.push_back(HeadendClient::Create(runtime, {url}, ""));
   SendStatus();
@@ -34,6 +36,8 @@ void StatusReporter::SendStatus() {
   timer_->StartAfter(kReportInterval);
   prometheus::Registry& metrics = runtime_.metrics;
   proto::GatewayStatus status;
+  status.set_machine(machine_);
+  status.set_instance_id(instance_id_);
   status.set_playback_count(static_cast<uint32_t>(GetPlaybackGauge(metrics).Value()));
   status.set_stalled_viewers(static_cast<uint32_t>(GetStalledViewerGauge(metrics).Value()));
   status.set_recent_stall_count(stalls_.SampleCounter(GetStallCounter(metrics), runtime_.loop.Now()));

@@ -31,6 +31,8 @@ class StatusReporter {
   const KeyRing& keys_;
   GatewayCapacity& capacity_;
   std::string name_;
+  std::string machine_;
+  std::string instance_id_;
   std::vector<std::unique_ptr<HeadendClient>> headends_;
   RecentIncrease stalls_;
   RecentIncrease refusals_;

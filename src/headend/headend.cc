@@ -64,6 +64,7 @@ Result<std::unique_ptr<Headend>> Headend::Start(Runtime runtime, KeyValueStore& 
 
   proto::HeadendRecord self;
   self.set_name(options.name);
+  self.set_machine(options.machine);
   self.set_instance_id(runtime.loop.GenerateRandom());
   self.set_rpc_address(AdvertiseAddress((*rpc_server)->GetAddress(), options.advertise_host));
   self.set_http_address(AdvertiseAddress((*http_server)->GetAddress(), options.advertise_host));

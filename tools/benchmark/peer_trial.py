@@ -26,7 +26,7 @@ from tools.scenario.server import Server, measure_disk_bytes
 from tools.scenario.testbed import Testbed, print_progress, run_on_testbed, time_phase
 from tools.scenario_file import ClusterShape, Event, Scenario, ScenarioError, load_scenario
 
-UNSUPPORTED_ACTIONS = ("corrupt", "fail_files", "slow_disk", "limit_cpu", "ingest", "revoke")
+UNSUPPORTED_ACTIONS = ("corrupt", "fail_files", "slow_disk", "limit_cpu", "ingest", "revoke", "rolling_restart")
 
 
 def reject_unsupported_features(scenario: Scenario) -> None:

@@ -17,6 +17,7 @@ from tools.scenario.fault_ledger import FaultLedger
 from tools.scenario.load_tool import VIEWER_STARTUP_S, LoadTool
 from tools.scenario.processes import read_log_tail, wait_until
 from tools.scenario.revocation_check import RevocationCheck
+from tools.scenario.rolling_restart import restart_machines
 from tools.scenario.run_record import ServerRecord, build_observations
 from tools.scenario.sampler import Sampler
 from tools.scenario.scenario_library import ScenarioLibrary
@@ -158,6 +159,8 @@ class ScenarioRun:
             await self._library.ingest_further_titles(event.titles)
         elif event.action == "revoke" and self._testbed.is_coordinator:
             await self._revocations.revoke_accounts(event)
+        elif event.action == "rolling_restart":
+            await restart_machines(self._testbed, self._cluster, event.down_s, self._get_time)
 
     def _record_status(self, request_time: float) -> None:
         holders = {slot: server.name for slot, server in self._cluster.holders.items()}

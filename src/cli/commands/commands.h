@@ -91,6 +91,7 @@ void AddStreamCommands(CLI::App& app, CommandContext& context);
 void AddAccountCommands(CLI::App& app, CommandContext& context);
 void AddGroupCommands(CLI::App& app, CommandContext& context);
 void AddNodeCommands(CLI::App& app, CommandContext& context);
+void AddRestartCommand(CLI::App& machines, CommandContext& context);
 void AddSizeCommand(CLI::App& app, CommandContext& context);
 void AddCredentialCommands(CLI::App& app, CommandContext& context);
 

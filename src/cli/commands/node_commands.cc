@@ -116,10 +116,12 @@ void AddNodeCommands(CLI::App& app, CommandContext& context) {
   AddCommand<ReplaceCommand>(group, context, "replace",
                              "Rebuild the node's slot on a spare; refused while another slot is faulty");
   AddCommand<RetireCommand>(group, context, "retire", "Remove a node that holds no slot from the cluster");
-  CLI::App& machines = AddCommandGroup(app, "machines", "Maintain a machine with all of its nodes");
+  CLI::App& machines =
+      AddCommandGroup(app, "machines", "Maintain a machine with all of its nodes, or restart all machines");
   AddCommand<MachineMaintenanceCommand>(
       machines, context, "maintenance",
       "Allow a reboot without a rebuild; refused while one of its groups is degraded");
+  AddRestartCommand(machines, context);
   AddCommand<RetireHeadendCommand>(AddCommandGroup(app, "headends", "Retire a head-end"), context, "retire",
                                    "Remove a stopped head-end from the cluster");
   AddCommand<RetireGatewayCommand>(AddCommandGroup(app, "gateways", "Retire a gateway"), context, "retire",

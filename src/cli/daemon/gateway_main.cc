@@ -28,6 +28,7 @@ void CompleteGatewayOptions(GatewayOptions& options) {
     options.name = fmt::format("{}-{}", host.nodename, options.listen.substr(options.listen.rfind(':') + 1));
   }
   GetValueOrThrow(ValidateServerName(options.name));
+  if (!options.machine.empty()) GetValueOrThrow(ValidateServerName(options.machine));
   if (options.cache_mib == 0) {
     const double link_bytes = options.link_mbit * 1e6 / 8 * ToSeconds(kDefaultCacheDuration);
     const double byte_count = std::min(link_bytes, kMaxDefaultCacheShare * static_cast<double>(ReadMemoryLimit()));

@@ -17,6 +17,7 @@ void CompleteHeadendOptions(HeadendOptions& options) {
     options.advertise_host = ChooseAdvertisedHost(options.http_listen, options.listen);
   }
   GetValueOrThrow(ValidateServerIdentity(options.name, AdvertiseAddress(options.listen, options.advertise_host)));
+  if (!options.machine.empty()) GetValueOrThrow(ValidateServerName(options.machine));
 }
 
 void ServeHeadend(Daemon& daemon, HeadendOptions options) {

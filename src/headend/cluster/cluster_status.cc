@@ -111,6 +111,7 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
           {"slot", has_slot ? Json(entry.slot) : Json()},
           {"state", entry.state},
           {"pid", node.process_id() != 0 ? Json(node.process_id()) : Json()},
+          {"instance_id", report.node_id() != 0 ? Json(fmt::format("{:08x}", report.instance_id())) : Json()},
           {"machine", GetMachineName(node)},
           {"disk", node.disk().empty() ? Json() : Json(node.disk())},
           {"data_directory", node.data_directory()},
@@ -203,6 +204,8 @@ Json DescribeHeadends(const ClusterState& state, const ClusterView& view, TimePo
     if (headend.is_retired()) continue;
     headends.push_back({{"name", name},
                         {"pid", headend.process_id()},
+                        {"instance_id", fmt::format("{:016x}", headend.instance_id())},
+                        {"machine", headend.machine().empty() ? name : headend.machine()},
                         {"url", headend.url()},
                         {"rpc_address", headend.rpc_address()},
                         {"state", state.IsHeadendUp(name, now) ? "up" : "down"},

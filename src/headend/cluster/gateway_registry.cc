@@ -39,6 +39,7 @@ Json GatewayRegistry::DescribeGateways() const {
     if (!has_live_gateway && last_receive_time - heartbeat.receive_time < kHeartbeatTimeout) {
       status.set_stalled_viewers(heartbeat.status.playback_count());
     }
+    status.set_machine(heartbeat.status.machine().empty() ? name : heartbeat.status.machine());
     Json entry = ConvertMessageToJson(status);
     entry.update({{"name", name}, {"state", IsLive(name) ? "up" : "down"}});
     entries.push_back(std::move(entry));

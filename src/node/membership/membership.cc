@@ -369,6 +369,7 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] proto::NodeReport MakeReport(uint64_t known_config_hash) const {
     proto::NodeReport report;
     report.set_node_id(properties_.node_id());
+    report.set_instance_id(instance_id_);
     *report.mutable_status() = get_status_();
     report.set_has_failed_disk(HasFailedDisk());
     for (const auto& [id, key] : context_.keys.keys) report.add_key_ids(id);

@@ -1,0 +1,1 @@
+stripecast_add_library(restart DEPENDS stripecast_client_api stripecast_config)
