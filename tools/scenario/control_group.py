@@ -50,6 +50,7 @@ class ControlGroup:
         self._write_setting("blkio", "throttle.write_bps_device", value)
 
     def set_read_iops_limit(self, disk_iops: int) -> None:
+        """0 removes the limit."""
         self._write_setting("blkio", "throttle.read_iops_device", f"{find_block_device(self._workspace)} {disk_iops}")
 
     def set_memory_limit(self, memory_mib: float) -> None:

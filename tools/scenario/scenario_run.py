@@ -101,6 +101,8 @@ class ScenarioRun:
         await wait_until(has_titles, f"{title_count} titles are saved", INGEST_TIMEOUT_S, interval_s=1)
 
     async def _read_back(self) -> None:
+        for node in list_local(self._cluster.nodes) if self._scenario.cluster.disk_iops else []:
+            node.control_group.set_read_iops_limit(0)  # Reading every unit would take minutes.
         with time_phase("read-back"):
             await self._library.read_back_titles()
             await self._revocations.check_revocations()

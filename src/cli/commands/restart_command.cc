@@ -136,19 +136,18 @@ class RestartCommand {
     deadline_ = GetTime() + FromSeconds(timeout_s_ + settle_s_);
     RunOperatorCommand(step);
     for (const ServerProcess& process : step.processes) running_ids_.erase(process.GetLabel());
-    std::optional<TimePoint> healthy_time;
+    TimePoint settle_end_time = TimePoint::max();
     WaitForCluster([&](const Json& status) -> std::string {
       const RestartPlan plan(status);
       std::string blocker = plan.FindPendingProcess(progress_.previous_ids);
       if (blocker.empty()) blocker = plan.FindBlocker();
       CheckNoOtherRestart(plan, /*has_machine_returned=*/blocker.empty());
       if (!blocker.empty()) {
-        healthy_time.reset();
+        settle_end_time = TimePoint::max();
         return blocker;
       }
-      if (!healthy_time) healthy_time = GetTime();
-      if (GetTime() - *healthy_time < FromSeconds(settle_s_))
-        return fmt::format("the machine settles for {} s", settle_s_);
+      settle_end_time = std::min(settle_end_time, GetTime() + FromSeconds(settle_s_));
+      if (GetTime() < settle_end_time) return fmt::format("the machine settles for {} s", settle_s_);
       return step.HasSlots() ? CatchFailure([&] { EndMachineMaintenance(*session_, step.machine); }) : "";
     });
     progress_.completed_machines.insert(std::exchange(progress_.current_machine, ""));

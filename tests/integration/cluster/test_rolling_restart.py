@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tests.support.fixture_types import StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import REPOSITORY, make_command
@@ -37,7 +38,7 @@ def list_process_ids(cluster: LocalCluster, names: list[str]) -> set[int | None]
     return {cluster.get_process_id(name) for name in names}
 
 
-def test_restart_stops_at_a_failure_and_continues_there(start_cluster):
+def test_restart_stops_at_a_failure_and_continues_there(start_cluster: StartCluster) -> None:
     cluster = start_cluster({"gateway.machine": "edge"}, group_size=3, spares=1)
     wait_until(lambda: [gateway.get("machine") for gateway in cluster.get_status()["gateways"]] == ["edge"], "edge")
     slots = {node["name"]: node["slot"] for node in cluster.get_status()["nodes"]}
@@ -75,7 +76,7 @@ def test_restart_stops_at_a_failure_and_continues_there(start_cluster):
     assert not (cluster.directory / "restart.json").exists()
 
 
-def test_restart_needs_full_redundancy_and_a_real_restart(start_cluster, tmp_path: Path):
+def test_restart_needs_full_redundancy_and_a_real_restart(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(group_size=3, spares=0, gateways=0)
     cluster.kill_processes("node-1")
     wait_until(lambda: cluster.request("GET", "/v1/status").json["groups"][0]["redundancy"] == "degraded", "degraded")
@@ -88,7 +89,7 @@ def test_restart_needs_full_redundancy_and_a_real_restart(start_cluster, tmp_pat
     for command, message in (
         (["true"], "after --timeout 5, head-end headend-0 has not restarted"),
         (["sleep", "600"], "the command has not ended within --timeout 5"),
-        ([tmp_path / "absent"], "cannot execute"),
+        ([str(tmp_path / "absent")], "cannot execute"),
     ):
         result = run_restart(cluster, "--continue", "--timeout=5", "--", *command)
         assert "stopped at machine headend-0" in result.stderr and message in result.stderr and result.returncode == 1
