@@ -40,7 +40,7 @@ def list_process_ids(cluster: LocalCluster, names: list[str]) -> set[int | None]
 
 def test_restart_stops_at_a_failure_and_continues_there(start_cluster: StartCluster) -> None:
     cluster = start_cluster({"gateway.machine": "edge"}, group_size=3, spares=1)
-    wait_until(lambda: [gateway.get("machine") for gateway in cluster.get_status()["gateways"]] == ["edge"], "edge")
+    wait_until(lambda: cluster.request("GET", "/v1/status").json["gateways"], "the gateway has sent a heartbeat")
     slots = {node["name"]: node["slot"] for node in cluster.get_status()["nodes"]}
     holders = sorted(name for name, slot in slots.items() if slot is not None)
     names = ["headend-0", *(slots.keys() - holders), *holders, "gateway-0"]

@@ -53,6 +53,18 @@ def test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it(seed
     assert report["start_wait_p99_s"] < 9
 
 
+def test_disks_that_are_short_of_reads_refuse_viewers_and_stall_none(tmp_path: Path) -> None:
+    """Runs the first 65 s of the file without audio, which the simulator lacks, on disks of half the reads."""
+    document = load_scenario(REPOSITORY / "scenarios/short_reads.json").document
+    library = {key: value for key, value in document["library"].items() if key != "audio_tracks"} | {"titles": 40}
+    changes = {"duration_s": 65, "library": library, "cluster": document["cluster"] | {"disk_iops": 50}}
+    scenario = parse_scenario(document | changes | {"expect": {"min": {"viewers_mean": 380, "refusal_count": 100}}})
+    report = simulate_scenario(
+        PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, choose_scale(scenario), NetworkConditions()
+    )
+    assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
+
+
 def test_crowd_for_an_unprepared_title_is_not_refused(tmp_path: Path) -> None:
     """Runs the first 10 s of the file's crowd, with titles of ten minutes."""
     document = load_scenario(REPOSITORY / "scenarios/unprepared_crowd.json").document
