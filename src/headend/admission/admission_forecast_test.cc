@@ -73,6 +73,15 @@ TEST_F(AdmissionForecastTest, AnAdmittedCrowdKeepsSlackToTheEndUnderEachFailure)
   for (SlotIndex slot = 0; slot < 8; ++slot) EXPECT_LT(ReplayStreams(slot), 2) << slot;
 }
 
+TEST_F(AdmissionForecastTest, ACrowdOnDisksThatAreShortOfReadsKeepsItsSlack) {
+  resources_.link_mbit = 10'000;
+  resources_.disk_iops = kNodeBytesPerSecond / 1e6;  // As many units of the mean length as ReplayStreams serves.
+  OfferCrowd();
+  EXPECT_GT(table_.size(), 350);
+  EXPECT_EQ(OfferStream(forecast_), Resource::kDisk);
+  for (SlotIndex slot = 0; slot < 8; ++slot) EXPECT_LT(ReplayStreams(slot), 2) << slot;
+}
+
 TEST_F(AdmissionForecastTest, WithoutACacheEveryStreamPaysForItsChains) {
   resources_.cache_bytes = 0;
   OfferCrowd();

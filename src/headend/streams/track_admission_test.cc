@@ -154,6 +154,22 @@ TEST_F(MirrorPricingTest, ALoaderCostsItsCostliestVideoAndAudio) {
   EXPECT_NEAR(GetLinkRate(), kVideoRate + kAudioRate, 1);
 }
 
+TEST_F(MirrorPricingTest, ALoadersReadsAreThoseOfItsLeastMirroredVideoAndAudio) {
+  for (SlotView& slot : headends[0]->groups.at(0).slots) slot.properties.set_disk_iops(2);
+  ASSERT_TRUE(Admit({.is_adaptive = true, .is_direct = true}));
+  const auto get_utilization = [this] { return headends[0]->get_status(0).utilization(); };
+  const double full_chain_utilization = get_utilization();
+  EXPECT_EQ(headends[0]->get_status(0).limiting_resource(), "disk");
+  SetLevels(0, 6);
+  SetLevels(3, 6);
+  EXPECT_NEAR(get_utilization() / full_chain_utilization, 1, 0.01);
+  SetLevels(1, 6);
+  const double mirrored_count = GetDegradedCost(ErasureScheme(8), 6, ViewerXor::kNone).read_count;
+  EXPECT_NEAR(get_utilization() / full_chain_utilization, (mirrored_count + 1.75) / (2 * 1.75), 0.01);
+  SetLevels(2, 6);
+  EXPECT_NEAR(get_utilization() / full_chain_utilization, mirrored_count / 1.75, 0.01);
+}
+
 TEST_F(MirrorPricingTest, WithdrawnLayersStayPinnedThroughAResumeAndAChangeOfOwner) {
   const Admission admission = AdmitLoader();
   for (const int track : {0, 3}) SetLevels(track, 6);
