@@ -211,15 +211,8 @@ def test_maintenance_waits_for_repair_of_lost_pieces(start_cluster):
 
 
 def test_maintenance_runbook_covers_spares(start_cluster):
-    """Trigger: "restart each node as follows": `until stripecast nodes maintenance NODE; do sleep 1; done`.
-    Expected: the loop ends for a spare too, or that section of the runbook says what to do with spares.
-    """
-    loop_timeout_s = 15
-    runbook_section = Path("docs/runbooks.md").read_text().partition("## Upgrade")[2].partition("\n## ")[0]
+    """The loop of docs/rolling-restart.md ends for a spare too."""
+    command = re.search(r"^until stripecast (.*) storage-4;", Path("docs/rolling-restart.md").read_text(), re.M)[1]
     cluster = start_cluster(group_size=3, spares=1, gateways=0)
-    arguments = ("nodes", "maintenance", list_group_nodes(cluster, None)[0])
-    poll_until(lambda: cluster.attempt(*arguments).returncode == 0, loop_timeout_s, 1)
-    result = cluster.attempt(*arguments)
-    assert (
-        result.returncode == 0 or "spare" in runbook_section
-    ), f"exit status {result.returncode}: {result.stdout}{result.stderr}"
+    arguments = (*command.split(), list_group_nodes(cluster, None)[0])
+    wait_until(lambda: cluster.attempt(*arguments).returncode == 0, "the maintenance of a spare is granted", 30, 1)
