@@ -33,4 +33,16 @@ a network volume above 300 MiB/s. Their owners must set `disk_iops`. A scenario 
 
 ## Measured
 
-RESULTS
+`scenarios/short_reads.json` with `--tls`: 7+1 nodes with 96 MiB of memory each, whose cgroups allow 100 reads a second. 1,200 viewers are offered titles of
+0.4 Mbit/s with an audio track. A node is killed at 50 s, a tenth of the viewers seek, and a spare is rebuilt. The runs without the cost add `--set node.disk_iops=1000000000`.
+
+| Run | Viewers | Refusals | Stalled | Least slack | Seeks, p99 | Rebuild |
+|---|---|---|---|---|---|---|
+| With the cost | 397 | 5,510, all for `disk` | 0 | 3.27 s | 0.30 s | 34.5 Mbit/s |
+| Without | 666 | 5,676 | 0 | 0.96 s | 6.19 s | 10.3 Mbit/s |
+
+I expected stalls without the cost. Instead the nodes' backlog stopped admissions, at the 770 viewers that saturate eight healthy disks. The failure then
+left less slack than the 1.5 s that a failover needs.
+
+That run also shows a margin that the model does not use: seven disks carried about 650 viewers, where 1.56 reads for each unit allow 450. The inputs of a chain are units that
+the same stream plays within 14 s, so the second read often hits a cache. Admission does not count on that, for bytes either, because no setting guarantees that much cache.
