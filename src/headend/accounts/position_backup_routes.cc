@@ -13,8 +13,8 @@
 namespace stripecast {
 namespace {
 
-// A page ends at the first bucket after this many requests to nodes.
-constexpr int kPageRequestCount = 256;
+// A page ends at the first bucket after this many rounds of requests to its group's nodes.
+constexpr int kPageRoundCount = 64;
 
 std::vector<SlotIndex> ListUnsuspectedSlots(const GroupView& group) {
   std::vector<SlotIndex> slots;
@@ -122,12 +122,13 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
   if (next == context_.cluster.GetGroups().end()) co_return MakePage(context_.cluster, batch, cursor);
   const GroupIndex group = next->first;
   const uint32_t first_bucket = std::max(cursor, group * kBucketCount) % kBucketCount;
+  const size_t node_count = next->second.config.slots_size();
   GroupScan scan(context_, next->second.config, ListUnsuspectedSlots(next->second), first_bucket);
 
   std::set<uint64_t> title_ids;
   for (int count = 0; scan.next_bucket() < kBucketCount; ++count) {
-    if (count >= kPageRequestCount && scan.next_bucket() > first_bucket) break;
-    auto records = co_await scan.ReadRecords();
+    if (count >= kPageRoundCount && scan.next_bucket() > first_bucket) break;
+    auto records = co_await scan.ReadRecords(node_count);
     if (!records) co_return ForwardError(records);
     for (auto& [key, stored] : *records) {
       std::optional<proto::StreamRecord> record = SelectRecord(group, std::move(stored));

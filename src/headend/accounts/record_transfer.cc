@@ -1,5 +1,7 @@
 #include "headend/accounts/record_transfer.h"
 
+#include <ranges>
+
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -11,8 +13,8 @@ constexpr size_t kRequestBucketCount = 64;
 // A node returns its recently changed records of this many buckets with the first of them.
 constexpr uint32_t kBucketsPerRecentFile = 256;
 
-auto FindSlowestNode(std::map<SlotIndex, uint32_t>& cursors) {
-  return std::ranges::min_element(cursors, {}, [](const auto& entry) { return entry.second; });
+uint32_t GetLowestCursor(const std::map<SlotIndex, uint32_t>& cursors) {
+  return cursors.empty() ? kBucketCount : std::ranges::min(cursors | std::views::values);
 }
 
 }  // namespace
@@ -27,25 +29,30 @@ GroupScan::GroupScan(StreamContext context, const proto::GroupConfig& config, st
   for (const SlotIndex slot : slots) cursors_[slot] = first_bucket - (first_bucket % kBucketsPerRecentFile);
 }
 
-Task<StreamRecordMap> GroupScan::ReadRecords() {
-  if (const auto slowest = FindSlowestNode(cursors_); slowest != cursors_.end()) {
-    request_.set_cursor(slowest->second);
-    const proto::SlotAssignment& node = config_.slots(static_cast<int>(slowest->first));
-    const auto page = co_await CallNode<proto::StreamPage>(context_, node, request_, kPageTimeout);
-    if (page) {
-      for (const proto::StreamRecord& record : page->records()) {
-        if (GetKeyBucket(GetStreamId(record)) >= next_bucket_) MergeStreamRecord(record, records_[GetStreamId(record)]);
-      }
-      slowest->second = std::max(next_bucket_, page->next_cursor() == 0 ? kBucketCount : page->next_cursor());
-    } else {
-      cursors_.erase(slowest);
+Task<StreamRecordMap> GroupScan::ReadRecords(size_t max_node_count) {
+  std::map<SlotIndex, Task<proto::StreamPage>> calls;
+  request_.set_cursor(GetLowestCursor(cursors_));
+  for (const auto& [slot, cursor] : cursors_) {
+    if (cursor != request_.cursor() || calls.size() == max_node_count) continue;
+    calls.emplace(slot,
+                  CallNode<proto::StreamPage>(context_, config_.slots(static_cast<int>(slot)), request_, kPageTimeout));
+  }
+  for (const auto& [slot, call] : calls) {
+    const auto page = co_await call;
+    if (!page) {
+      cursors_.erase(slot);
+      continue;
     }
+    for (const proto::StreamRecord& record : page->records()) {
+      if (GetKeyBucket(GetStreamId(record)) >= next_bucket_) MergeStreamRecord(record, records_[GetStreamId(record)]);
+    }
+    cursors_[slot] = std::max(next_bucket_, page->next_cursor() == 0 ? kBucketCount : page->next_cursor());
   }
   if (const uint32_t quorum = GetQuorumPolicy(config_).GetReadQuorum(); cursors_.size() < quorum) {
     co_return MakeError(ErrorCode::kUnavailable, "fewer than {} nodes of group {} answer and have caught up", quorum,
                         config_.group());
   }
-  next_bucket_ = std::max(next_bucket_, FindSlowestNode(cursors_)->second);
+  next_bucket_ = std::max(next_bucket_, GetLowestCursor(cursors_));
   StreamRecordMap passed;
   while (!records_.empty() && GetKeyBucket(records_.begin()->first) < next_bucket_)
     passed.insert(passed.end(), records_.extract(records_.begin()));

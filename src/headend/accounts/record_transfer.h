@@ -19,9 +19,10 @@ class GroupScan {
   GroupScan(StreamContext context, const proto::GroupConfig& config, std::span<const SlotIndex> slots,
             uint32_t first_bucket = 0, std::span<const ShardIndex> shards = {});
 
-  // Reads one page of the slowest node, and returns the records that all nodes have passed since the previous call. A
-  // node that fails is left out. Fails with kUnavailable unless a read quorum remains.
-  Task<StreamRecordMap> ReadRecords();
+  // Reads one page from each of at most `max_node_count` slowest nodes, and returns the records that all nodes have
+  // passed since the previous call. A node that fails is left out. Fails with kUnavailable unless a read quorum
+  // remains.
+  Task<StreamRecordMap> ReadRecords(size_t max_node_count = 1);
   // All records before this bucket have been returned. It is kBucketCount at the end.
   [[nodiscard]] uint32_t next_bucket() const { return next_bucket_; }
 
