@@ -31,7 +31,7 @@ install(DIRECTORY src/base src/io src/erasure src/auth src/rpc src/protocol ${me
         DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 install(DIRECTORY src/client/api src/client/viewer DESTINATION ${header_directory}/client FILES_MATCHING PATTERN *.h)
 install(FILES src/media/tracks/track_interleaver.h DESTINATION ${header_directory}/media/tracks)
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
+install(DIRECTORY examples/play_title DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast/examples)
 install(EXPORT StripecastTargets NAMESPACE Stripecast:: DESTINATION ${package_directory})
 write_basic_package_version_file(StripecastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/StripecastConfig.cmake cmake/dependencies.cmake ${PROJECT_BINARY_DIR}/StripecastConfigVersion.cmake

@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Stripecast gateway API
   version: "1"
-  description: The signed token in a path is the credential of that request. See players.md.
+  description: The signed token in a path is the credential of that request, which `security` cannot express. See players.md.
 servers:
   - url: http://127.0.0.1:7420
 paths:
@@ -13,7 +13,9 @@ paths:
       - {name: search, in: query, schema: {type: string}, description: As for `GET /v1/titles`. A link for one title ignores it.}
       - {name: order, in: query, schema: {enum: [natural]}, description: Likewise.}
     get:
+      operationId: listLinkTitles
       summary: List up to 200 of the titles that the link permits
+      security: []
       responses:
         "200":
           description: The titles, by name.
@@ -37,7 +39,9 @@ paths:
   /links/{token}/playbacks:
     parameters: [*token]
     post:
+      operationId: startPlayback
       summary: Admit a playback, or resume a stream
+      security: []
       description: |
         A refusal is a 503 with Retry-After. A stream that is revoked, or of another account or title, is a 404.
         After a resume, the stream's earlier playback URLs get 403.
@@ -95,7 +99,9 @@ paths:
       - *token
       - &manifest {name: manifest, in: path, required: true, schema: {enum: [master.m3u8, manifest.mpd]}}
     get:
+      operationId: getLinkManifest
       summary: Admit a playback of the link's title and read its playlist
+      security: []
       description: It lists only the admitted renditions. HEAD admits nothing.
       responses: &manifest_responses
         "200": {description: An HLS master playlist or a DASH MPD.}
@@ -103,7 +109,9 @@ paths:
   /playbacks/{token}/{manifest}:
     parameters: [*token, *manifest]
     get:
+      operationId: getPlaybackManifest
       summary: Read the playlist of an existing playback
+      security: []
       responses: *manifest_responses
   /playbacks/{token}/tracks/{track}/{file}:
     parameters:
@@ -116,7 +124,9 @@ paths:
         schema: {type: string, examples: ["bl=21300,bs,pr=1.5,su"]}
         description: Or the headers `CMCD-Request` and `CMCD-Status`. For a video segment, these keys give [a position and waits](players.md#players-with-cmcd).
     get:
+      operationId: getTrackFile
       summary: Read a file that a manifest lists, or the [segment map](loader-protocol.md#the-segment-map) of a track
+      security: []
       responses: &file_responses
         "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
         "206": {description: The part that `Range` names.}
@@ -131,19 +141,25 @@ paths:
       - &track {name: track, in: path, required: true, schema: {type: integer}}
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 0.m4s]}}
     get:
+      operationId: getRenditionFile
       summary: Read a track's playlist, init segment or media segment
+      security: []
       responses: *file_responses
   /playbacks/{token}/subtitles/{track}/{file}:
     parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
     get:
+      operationId: getSubtitleFile
       summary: Read a subtitle track's playlist or cues
+      security: []
       responses:
         "200": {description: The file.}
         default: *error
   /playbacks/{token}/position:
     parameters: [*token]
     post:
+      operationId: reportPosition
       summary: Report the player's position
+      security: []
       requestBody:
         required: true
         content:
@@ -172,17 +188,23 @@ paths:
       - *token
       - &track_id {name: track_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
       - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, t720000.m4s]}}
-      - &secret {name: Stripecast-CDN-Secret, in: header, schema: {type: string}, description: Required if the gateway has `cdn_secrets`.}
     get:
+      operationId: getCdnFile
       summary: Read a file that the manifests of a [CDN playback](cdn.md) list
+      security: [{}, {cdnSecret: []}]
       description: Any file but the playlist is immutable, and the same for every token that has its track.
       responses: *file_responses
   /cdn-authorizations/{token}/{track_id}:
-    parameters: [*token, *track_id, *secret]
+    parameters: [*token, *track_id]
     get:
+      operationId: authorizeCdnTrack
       summary: Ask whether an edge may serve a track to a playback from its cache
+      security: [{}, {cdnSecret: []}]
       description: It also keeps the playback's reservation, or admits its stream again.
       responses:
         "204": {description: "It may, for the `max-age` of `Cache-Control`."}
         "403": {description: "The stream was revoked or resumed, the playback lacks the track or is not for a CDN, or the secret is wrong."}
         default: *error
+components:
+  securitySchemes:
+    cdnSecret: {type: apiKey, in: header, name: Stripecast-CDN-Secret, description: Required if the gateway has `cdn_secrets`.}

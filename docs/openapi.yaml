@@ -5,14 +5,16 @@ info:
   description: |
     Any head-end answers any call and forwards it to a group's owner where needed. Retry a call that fails with the code
     `unavailable` or `timeout`, preferably on another head-end. Ids are 16 hexadecimal digits. A request body is a JSON
-    object of at most 1 MiB and 32 levels.
+    object of at most 1 MiB and 32 levels. An `admin` token is valid for every call.
+
+    What has `x-internal` is only for the gateways, the CLI and the viewer library. Generate a client without it, as
+    `examples/backend` does.
 servers:
   - url: http://127.0.0.1:7401
-security:
-  - admin: []
 paths:
   /healthz:
     get:
+      operationId: checkHealth
       summary: Check that the head-end has read the cluster's records since its start
       security: []
       responses:
@@ -20,12 +22,14 @@ paths:
         "503": {description: Not ready.}
   /metrics:
     get:
+      operationId: getMetrics
       summary: Read the Prometheus metrics
       security: []
       responses:
         "200": {description: The text exposition format.}
   /v1/urls:
     post:
+      operationId: signUrl
       summary: Sign a link for HLS, DASH and web players
       security: [{backend: []}]
       requestBody:
@@ -58,6 +62,7 @@ paths:
   /v1/urls/{link_id}:
     parameters: [{name: link_id, in: path, required: true, schema: {type: string}}]
     delete:
+      operationId: revokeUrl
       summary: Revoke a signed URL, the streams that it started and those that it resumed last
       description: >-
         It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
@@ -68,6 +73,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:
+      operationId: exportRevocations
       summary: List all revocations of URLs and accounts, for a backup
       security: [{ingest: []}]
       responses:
@@ -76,7 +82,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: restoreRevocations
       summary: Restore revocations from a backup, and end the streams that they cover
+      security: [{admin: []}]
       description: >-
         Fails with 409 if `cluster_id` is another cluster's. It needs every group, unless the available ones lack none
         of the revocations.
@@ -90,6 +98,7 @@ paths:
   /v1/positions:
     get:
       operationId: exportPositions
+      x-internal: true
       summary: Read one page of the records of all streams, for `stripecast backup`
       security: [{admin: []}]
       parameters:
@@ -108,6 +117,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: restorePositions
+      x-internal: true
       summary: Store such records as stopped streams of the titles with the same names, for `stripecast restore`
       description: A stream that the cluster has keeps its state. Send each record with both values of `is_for_shards`.
       security: [{admin: []}]
@@ -128,6 +138,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/url-checks:
     post:
+      operationId: checkUrl
+      x-internal: true
       summary: Check a URL's claims for revocation, as a gateway does before each playback
       description: >-
         Fails with 403 if the URL was revoked.
@@ -150,6 +162,7 @@ paths:
   /v1/accounts/{account}/streams:
     parameters: [{name: account, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: listAccountStreams
       summary: List an account's active streams
       description: >-
         Fails with `unavailable` unless a read quorum of every group answers. A loss of etcd loses nothing.
@@ -158,6 +171,7 @@ paths:
         "200": {$ref: "#/components/responses/StreamList"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: revokeAccount
       summary: Revoke an account's streams and the URLs signed for it so far
       parameters:
         - name: revocation_unix_ms
@@ -174,6 +188,7 @@ paths:
   /v1/accounts/{account}/revocation-time:
     parameters: [{name: account, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: getRevocationTime
       summary: Choose the time for an account's next revocation
       security: [{backend: []}]
       responses:
@@ -184,6 +199,7 @@ paths:
   /v1/accounts/{account}/positions:
     parameters: [{name: account, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: listAccountPositions
       summary: List an account's latest stream of each title
       description: >-
         Fails with `unavailable` unless a read quorum of every group answers. A loss of etcd loses nothing.
@@ -193,6 +209,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/streams:
     post:
+      operationId: admitViewer
       summary: Admit a viewer
       description: A refusal is a 503 with the code `resource_exhausted` and `retry_after_s`.
       security: [{backend: []}]
@@ -205,6 +222,7 @@ paths:
   /v1/streams/{stream_id}:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     get:
+      operationId: getStream
       summary: Look up a stream's position and state
       parameters: [{name: allow_stale_position, in: query, description: As for a resume., schema: {type: boolean}}]
       security: [{backend: []}]
@@ -212,6 +230,7 @@ paths:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: revokeStream
       summary: Revoke a stream
       description: Evicts its viewer. Later resumes and renewals fail with 403; the position stays readable.
       security: [{backend: []}]
@@ -221,6 +240,7 @@ paths:
   /v1/streams/{stream_id}/resume:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     post:
+      operationId: resumeStream
       summary: Continue a stream at its position and evict its previous viewer
       description: It can be refused only if the stream's reservation has ended.
       security: [{backend: []}]
@@ -235,15 +255,15 @@ paths:
                 sequence: {type: integer, description: Different for each resume of that client.}
                 viewer_epoch: {type: integer, description: From a lookup of the stream just before.}
                 is_adaptive: {type: boolean, description: As for an admission. A new reservation starts from the highest rendition.}
-                delivery: {enum: [push, gateway, direct, cdn], description: As for an admission. With `direct`, a stream that was admitted with prefix XOR needs a new reservation.}
-                has_separate_audio: {type: boolean, description: As for an admission.}
-                needs_any_two_renditions: {type: boolean, description: As for an admission.}
+                delivery: {enum: [push, gateway, direct, cdn], description: "As for an admission. With `direct`, a stream that was admitted with prefix XOR needs a new reservation."}
+                has_separate_audio: {x-internal: true, type: boolean, description: As for an admission.}
+                needs_any_two_renditions: {x-internal: true, type: boolean, description: As for an admission.}
                 link_id: {type: string, description: As for an admission.}
-                link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
+                link_signed_unix_ms: {x-internal: true, type: integer, format: int64, description: As for an admission.}
                 max_streams: {type: integer, description: "As for an admission. Without it, the stream keeps its limit."}
                 age_ms: {type: integer, description: As for an admission.}
                 audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
-                max_link_streams: {type: integer, description: As for an admission.}
+                max_link_streams: {x-internal: true, type: integer, description: As for an admission.}
                 allow_stale_position:
                   type: boolean
                   description: If the exact position is only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older.
@@ -253,6 +273,7 @@ paths:
   /v1/streams/{stream_id}/renew:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     post:
+      operationId: renewStream
       summary: Give the current viewer a new ticket
       description: Fails with 403 if another viewer has resumed the stream. `resume_epoch` is from the viewer's grant.
       security: [{backend: []}]
@@ -265,23 +286,27 @@ paths:
               required: [resume_epoch]
               properties:
                 resume_epoch: {type: integer}
-                is_takeover: {type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
-                link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
+                is_takeover: {x-internal: true, type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
+                link_signed_unix_ms: {x-internal: true, type: integer, format: int64, description: As for an admission.}
                 needs_new_replicas:
+                  x-internal: true
                   type: boolean
                   default: false
                   description: Chooses the replicas again, after a grant that lacked a rendition. The stream keeps its reservation if it gets no other.
                 report_sequence:
+                  x-internal: true
                   type: integer
                   description: >-
                     That of the player's report for which a gateway takes the stream over. If a later one is stored, the
                     request fails with 409 and changes nothing.
                 stopped_epoch:
+                  x-internal: true
                   type: integer
                   description: >-
                     Keeps a delayed request from restarting a stream. If the stream has stopped with another
                     `resume_epoch`, the request fails with 409. Send 0, and after a 409 the value from a lookup.
                 is_stopping:
+                  x-internal: true
                   type: boolean
                   default: false
                   description: >-
@@ -297,6 +322,7 @@ paths:
                   description: Orders `position_s` among the viewer's reports. Without it, `position_s` is the latest.
                   properties: {epoch: {type: integer}, generation: {type: integer}, sequence: {type: integer}}
                 has_no_reports:
+                  x-internal: true
                   type: boolean
                   default: false
                   description: A gateway sends it in place of `position_s` for a player that reports no position.
@@ -305,7 +331,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
+      operationId: getStatus
       summary: Describe the whole cluster
+      security: [{admin: []}]
       description: Figures are at most about a second old. It works while etcd is down.
       parameters:
         - name: current
@@ -320,7 +348,9 @@ paths:
   /v1/groups:
     parameters: [{$ref: "#/components/parameters/Command"}]
     post:
+      operationId: formGroups
       summary: Form groups from spares until the cluster has `count` in total
+      security: [{admin: []}]
       description: Forms none, and fails with 409, if the spares or their failure domains do not suffice for all,
         or if a later command has removed a group.
       requestBody:
@@ -342,7 +372,9 @@ paths:
   /v1/groups/{group}:
     parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     delete:
+      operationId: removeGroup
       summary: Remove a drained group and make its nodes spares
+      security: [{admin: []}]
       description: Fails with 409, and names what remains, until the drain has finished. Repeat it after a 503.
       responses:
         "200": {$ref: "#/components/responses/Changed"}
@@ -350,7 +382,9 @@ paths:
   /v1/groups/{group}/abandon:
     parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     post:
+      operationId: abandonGroup
       summary: Remove a group whose disks are lost, with its replicas and positions
+      security: [{admin: []}]
       description: >-
         Fails with 409 unless at least two of its nodes are unreachable, and with 503 while any of its nodes tells a head-end,
         a spare or a node of another group that it reaches the others.
@@ -378,7 +412,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/commands:
     post:
+      operationId: takeCommandNumber
       summary: Take a number for the `command` parameter, before the first attempt of a request
+      security: [{admin: []}]
       responses:
         "200":
           description: A number above that of every acknowledged command.
@@ -387,19 +423,25 @@ paths:
   /v1/groups/{group}/drain:
     parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     put:
+      operationId: startDrain
       summary: Start moving a group's titles and positions to other groups
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: cancelDrain
       summary: Cancel a drain
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}:
     parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     delete:
+      operationId: retireNode
       summary: Retire a node
+      security: [{admin: []}]
       description: Fails with 409 while a group needs its disk. The node can rejoin only with an empty data directory.
       responses:
         "200": {$ref: "#/components/responses/Changed"}
@@ -407,7 +449,9 @@ paths:
   /v1/nodes/{name}/maintenance:
     parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     put:
+      operationId: startMaintenance
       summary: Declare a period in which no spare replaces the node
+      security: [{admin: []}]
       description: Fails with 409 while another slot of its group is faulty or in maintenance.
       requestBody:
         required: true
@@ -421,14 +465,18 @@ paths:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: endMaintenance
       summary: End the maintenance period
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/replace:
     parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     post:
+      operationId: replaceNode
       summary: Give the node's slot to a spare now
+      security: [{admin: []}]
       description: |
         Fails with 409 while another slot of its group is faulty or in maintenance. `force` overrides that, for disks
         that will never return; stripes with two lost units then stay damaged. Even `force` keeps a healthy node that may have
@@ -443,13 +491,17 @@ paths:
   /v1/headends/{name}:
     parameters: [{$ref: "#/components/parameters/ServerName"}]
     delete:
+      operationId: removeHeadend
       summary: Remove a stopped head-end from the status and the metrics
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/gateways/{name}:
     parameters: [{$ref: "#/components/parameters/ServerName"}]
     put:
+      operationId: recordGatewayHeartbeat
+      x-internal: true
       summary: Record a gateway's heartbeat
       description: Each gateway sends it to each head-end once a second.
       security: [{backend: []}]
@@ -481,12 +533,15 @@ paths:
                     description: What all gateways may still admit beside the reserve for the loss of one. Absent if no reserve applies.
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: removeGateway
       summary: Remove a stopped gateway from the status
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/titles:
     get:
+      operationId: listTitles
       summary: List or search titles, by default in the byte order of their names
       parameters:
         - {name: after, in: query, description: The `next_after` of the previous page., schema: {type: string}}
@@ -513,6 +568,7 @@ paths:
   /v1/titles/{name}:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     get:
+      operationId: getTitle
       summary: Get a title's current version and its replicas
       description: >-
         With `confirmed`, a quorum of nodes first confirms that etcd has not been rolled back. With `cached`, a title that
@@ -528,7 +584,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/TitleLocation"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: deleteTitle
       summary: Delete a title; its admitted viewers can finish
+      security: [{admin: []}]
       description: With `version`, a repeated call succeeds and leaves a later version in place.
       parameters: [{name: version, in: query, schema: {type: integer, minimum: 1}}]
       responses:
@@ -537,14 +595,18 @@ paths:
   /v1/titles/{name}/preparation:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     get:
+      operationId: getPreparation
       summary: Get the audience that a title is prepared for, and the progress
+      security: [{admin: []}]
       responses:
         "200":
           description: The preparation.
           content: {application/json: {schema: {$ref: "#/components/schemas/Preparation"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: prepareTitle
       summary: Make and keep the copies and mirror layers for an audience or for redundancy
+      security: [{admin: []}]
       parameters: [{$ref: "#/components/parameters/Command"}]
       description: It returns before they are complete. If the audience does not fit, the cluster builds all that helps.
       requestBody:
@@ -564,7 +626,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Preparation"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: endPreparation
       summary: End the preparation, so that the copies and layers follow demand again
+      security: [{admin: []}]
       parameters: [{$ref: "#/components/parameters/Command"}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
@@ -572,6 +636,8 @@ paths:
   /v1/titles/{name}/ingests:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     post:
+      operationId: beginIngest
+      x-internal: true
       summary: Begin an ingest
       security: [{ingest: []}]
       requestBody:
@@ -585,6 +651,8 @@ paths:
   /v1/titles/{name}/ingests/{ingest_id}:
     parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
     delete:
+      operationId: abortIngest
+      x-internal: true
       summary: Abort an ingest unless it is published
       security: [{ingest: []}]
       responses:
@@ -593,6 +661,8 @@ paths:
   /v1/titles/{name}/ingests/{ingest_id}/renew:
     parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
     post:
+      operationId: renewIngest
+      x-internal: true
       summary: Keep an ingest from expiring; call it every 10 s
       security: [{ingest: []}]
       responses:
@@ -601,6 +671,8 @@ paths:
   /v1/titles/{name}/ingests/{ingest_id}/replicas:
     parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
     post:
+      operationId: addIngestReplicas
+      x-internal: true
       summary: Give an ingest of tracks more replicas
       security: [{ingest: []}]
       requestBody:
@@ -618,6 +690,7 @@ paths:
   /v1/titles/{name}/track-removals:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     post:
+      operationId: removeTracks
       summary: Remove tracks from a title; its admitted viewers keep them
       description: Fails with `failed_precondition` if another request has changed the title since the base.
       security: [{ingest: []}]
@@ -644,6 +717,8 @@ paths:
   /v1/titles/{name}/ingests/{ingest_id}/publish:
     parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
     post:
+      operationId: publishIngest
+      x-internal: true
       summary: Publish an ingest after every slot has synced it
       description: Fails with `failed_precondition` if the ingest has expired or a slot has changed its node.
       security: [{ingest: []}]
@@ -657,6 +732,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog:
     get:
+      operationId: getCatalogSummary
       summary: Count the titles and the stored bytes
       security: [{backend: []}, {ingest: []}]
       responses:
@@ -667,13 +743,17 @@ paths:
   /v1/catalog/rebalance:
     parameters: [{$ref: "#/components/parameters/Command"}]
     post:
+      operationId: startRebalance
       summary: Start moving replicas until the groups are equally filled
+      security: [{admin: []}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog/restore:
     post:
+      operationId: restoreCatalog
       summary: Check that the catalog agrees with the nodes; fails with 503 until it does
+      security: [{admin: []}]
       responses:
         "200":
           description: The number of titles, and those that a name conflict has left under their title ids.
@@ -768,13 +848,13 @@ components:
         duration_us: {type: integer}
         unit_count: {type: integer}
         data_bytes: {type: integer}
-        parity_bytes: {type: integer}
-        max_unit_length: {type: integer}
-        allows_look_ahead: {type: boolean, description: "No two consecutive units last over 4.1 s together."}
-        mirror_layer_bytes: {type: array, items: {type: integer}}
-        partial_saving: {type: number}
-        peak_stripe_bits_per_second: {type: number}
-        stripe_bits_per_second_deviation: {type: number}
+        parity_bytes: {x-internal: true, type: integer}
+        max_unit_length: {x-internal: true, type: integer}
+        allows_look_ahead: {x-internal: true, type: boolean, description: "No two consecutive units last over 4.1 s together."}
+        mirror_layer_bytes: {x-internal: true, type: array, items: {type: integer}}
+        partial_saving: {x-internal: true, type: number}
+        peak_stripe_bits_per_second: {x-internal: true, type: number}
+        stripe_bits_per_second_deviation: {x-internal: true, type: number}
         export_tracks:
           type: array
           items: {type: integer}
@@ -788,7 +868,7 @@ components:
         language: {type: string}
         name: {type: string}
         is_default: {type: boolean}
-        boundary_hash: {type: string, description: Equal for tracks whose units start at the same times.}
+        boundary_hash: {x-internal: true, type: string, description: Equal for tracks whose units start at the same times.}
         height: {type: integer}
     Title:
       type: object
@@ -827,9 +907,9 @@ components:
         rendition: {type: integer}
         group: {type: integer}
         group_size: {type: integer}
-        seed: {type: string}
+        seed: {x-internal: true, type: string}
         mirror_level: {type: integer}
-        has_compact_layers: {type: boolean}
+        has_compact_layers: {x-internal: true, type: boolean}
         track: {type: [integer, "null"], description: "An index in the title's `tracks`, which replaces `rendition`."}
         parity_count: {type: integer, description: 0 means 1.}
     SlotAssignment:
@@ -844,10 +924,11 @@ components:
         failure_domain: {type: string}
         needs_rebuild: {type: boolean}
         command: {type: integer, description: The number of the last maintenance or replacement command.}
-        request_hash: {type: string, description: Identifies the request of that command.}
+        request_hash: {x-internal: true, type: string, description: Identifies the request of that command.}
         maintenance_end_unix_s: {type: integer}
         mount_point: {type: string, description: Of the file system that holds the node's data directory.}
         former_holders:
+          x-internal: true
           type: array
           description: Replaced nodes whose disks are kept until the slot is rebuilt.
           items:
@@ -867,9 +948,9 @@ components:
         parity_count: {type: integer, description: 0 means 1.}
         reserved_faults: {type: integer, description: "The faults that admission reserves for; 0 means `parity_count`."}
         is_draining: {type: boolean}
-        drain_command: {type: integer, description: The number of the last command that set `is_draining`.}
-        file_retention: {type: [object, "null"], description: Only in the final configuration of an abandoned group.}
-        is_adopted: {type: boolean, description: The configuration was restored from the nodes after a loss of etcd.}
+        drain_command: {x-internal: true, type: integer, description: The number of the last command that set `is_draining`.}
+        file_retention: {x-internal: true, type: [object, "null"], description: Only in the final configuration of an abandoned group.}
+        is_adopted: {x-internal: true, type: boolean, description: The configuration was restored from the nodes after a loss of etcd.}
         owner:
           type: object
           properties:
@@ -982,9 +1063,9 @@ components:
         account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
         max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
-        link_signed_unix_ms: {type: integer, format: int64, description: "From that URL's claims. A time in another unit gets 400. Fails with 403 if the URL or its account was revoked since, and with `unavailable` if that is unknown."}
+        link_signed_unix_ms: {x-internal: true, type: integer, format: int64, description: "From that URL's claims. A time in another unit gets 400. Fails with 403 if the URL or its account was revoked since, and with `unavailable` if that is unknown."}
         age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start.", maximum: 3600000}
-        max_link_streams: {type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
+        max_link_streams: {x-internal: true, type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
         allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}
         admission_id:
           type: string
@@ -1002,8 +1083,8 @@ components:
           enum: [push, gateway, direct, cdn]
           default: push
           description: With `direct`, the ticket permits [unit requests](unit-requests.md). A gateway uses `cdn` for the links of [a CDN](cdn.md). All values but `push` imply `is_adaptive`, which alone selects `gateway`.
-        has_separate_audio: {type: boolean, default: false, description: An adaptive stream also reserves its lowest rendition.}
-        needs_any_two_renditions: {type: boolean, default: false, description: That addition is the second highest rendition instead.}
+        has_separate_audio: {x-internal: true, type: boolean, default: false, description: An adaptive stream also reserves its lowest rendition.}
+        needs_any_two_renditions: {x-internal: true, type: boolean, default: false, description: That addition is the second highest rendition instead.}
     Grant:
       type: object
       properties:
@@ -1024,9 +1105,9 @@ components:
         bits_per_second: {type: number}
         rendition_count: {type: integer}
         is_paused: {type: boolean, description: The viewer had paused when it got this grant.}
-        has_player_report: {type: boolean, description: The player of a gateway's stream has reported since its start or resume.}
-        has_started_download: {type: boolean, description: That player has fetched a segment and has never reported.}
-        has_finished_download: {type: boolean, description: Its latest video segment was also the last of the title.}
+        has_player_report: {x-internal: true, type: boolean, description: The player of a gateway's stream has reported since its start or resume.}
+        has_started_download: {x-internal: true, type: boolean, description: That player has fetched a segment and has never reported.}
+        has_finished_download: {x-internal: true, type: boolean, description: Its latest video segment was also the last of the title.}
         admission_id: {type: string, description: "That of the admission which started the viewer, or 0 if several processes share it."}
         tracks:
           type: array

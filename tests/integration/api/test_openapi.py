@@ -50,7 +50,7 @@ def test_each_operation_exists_with_its_roles(cluster: LocalCluster) -> None:
         path, methods = re.sub(r"{\w+}", "unknown", pattern), operations.keys() - {"parameters"}
         assert set(cluster.request("PATCH", path, role=None).headers["Allow"].lower().split(", ")) == methods
         for method in methods:
-            schemes = operations[method].get("security", DOCUMENT["security"])
+            schemes = operations[method]["security"]
             assert cluster.request(method.upper(), path, role=None).status == (401 if schemes else 200), path
             for role, token in tokens.items():
                 is_allowed = cluster.request(method.upper(), path, token=token).status != 403
