@@ -116,3 +116,21 @@ For 60 s after a group has shed streams, starts and moves try a title's other gr
 
 More viewers stall at some time than do not fit on average, because a film's bitrate varies. With a node dead and the links at 60% for 30 s,
 about 40% of a full group's viewers do not fit, and 43% stall. Once the capacity has returned, the nodes need 2 s to measure it, and the last stalled viewers continue about 1.5 s later.
+
+## Attempts to widen the margin
+
+The simulated `congested_viewers.json` has a bound of 0.6 s on the least slack. None of these changes removed the low seeds, so none was kept.
+
+| Change | Seeds | Least slack: mean and worst, s | Seeds below 0.6 s |
+|---|---|---|---|
+| None | 20, and 4 on a later commit | 0.98, 0.72 | 0 |
+| A: the slack guard is a third larger while many viewers are late and no limit is confirmed | 20 | 1.05, 0.25 | 2 |
+| B: the first second of a connection's lateness does not move its deadline | 8 | 0.90, 0.46 | 1 |
+| A and B | 20 | 1.19, 0.73 | 0 |
+| C: while only viewers have long been late, one interval with late peers does not square the estimate's decrease | 8 | 0.85, 0.41 | 2 |
+
+A and B together raise the mean, but lowered the worst of eight seeds of `intermittent_congestion_and_partition.json` from 1.19 to 0.92 s, and its seeks waited twice as long.
+
+A trace shows the cause. Starts and chains hold the slack at the guard, so a node has over 2 s of scheduled work. One or two nodes then cut their link's estimate to 0.36 to 0.6 for up to 10 s, and
+at times confirm that limit. I took the late peers for chance, which C disproved. They are probably real: the link is full while it delivers only 0.5 to 0.8 of its rate, because retransmissions
+to congested paths are unpaced, and are not charged below the full rate. A fix must keep those paths from taking the link, and not tune the guard.
