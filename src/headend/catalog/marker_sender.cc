@@ -35,6 +35,12 @@ bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, Sl
   return missing_slots == 0;
 }
 
+size_t CountWaitingReplicas(const proto::TitleRecord& title) {
+  return std::ranges::count_if(title.replicas(), [&title](const proto::ReplicaRecord& replica) {
+    return IsServing(replica) && AwaitsAddedTrack(title, replica.info().group());
+  });
+}
+
 // Waits for every node of `group`, and fails unless a write quorum has stored the markers.
 Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request) {
   std::vector<Task<>> calls;
@@ -185,11 +191,12 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool may_change_
   if (!confirmed && !IsFirstPublication(title)) co_return confirmed;
   const Result<> witnessed = detector_.CheckHalfOfWitnesses();
 
-  const bool has_waiting_group = std::ranges::any_of(title.replicas(), [&title](const proto::ReplicaRecord& replica) {
-    return IsServing(replica) && AwaitsAddedTrack(title, replica.info().group());
-  });
-  result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
-  if (has_waiting_group && result) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
+  // Each pass makes at least one added track durable, for which other copies have waited.
+  size_t waiting_count = 0;
+  do {
+    waiting_count = CountWaitingReplicas(title);
+    result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
+  } while (result && CountWaitingReplicas(title) < waiting_count);
   if (!IsCurrentVersionDurable(title)) co_return result;
   if (may_change_tracks && !result && IsTrackChangePending(title)) co_return result;
   if (!witnessed) co_return witnessed;
