@@ -33,5 +33,17 @@ Dropping such a track during the restore would also hide an acknowledged track t
 Rollback seeds 67, 169 and 240, of which CI runs only the first: a change was acknowledged while the group of another copy was unreachable. After a loss of etcd, that group was restored first, and lookups gave its
 earlier revision until the other was. Replacements already waited for every group with the title; now changes of tracks do too (`IsTrackChangePending`).
 
-**Open, found by reading.** `SendTitleMarkers` makes two passes, and checks that predicate only after a failure. With three copies that each lack different tracks, one is skipped twice and the change is
-acknowledged without it. It should answer `unavailable` whenever the predicate holds.
+**With three copies,** found by reading: `SendTitleMarkers` made two passes, so with three copies that each lack different tracks, one was skipped twice and the change was acknowledged without it.
+It now repeats while a pass releases a waiting copy. Answering `unavailable` after two passes would have been right too, but would fail in a healthy cluster. Test: `IncompleteCopyTest`.
+
+## An earlier default could not become the default again
+
+`is_chosen_default` is part of a track's bytes, so the repeated command found its track listed and changed nothing, while the last such track stayed in effect.
+
+| Option | Result |
+|---|---|
+| Remove the track and add it again | Two changes, between which a failure loses the track; it also ends the playbacks that use it |
+| A default in `TrackRevision` | Gateways, backups and the markers' merge would all have to carry it |
+| A revision that moves the track to the end (chosen) | No reader changes, and a backup keeps the order. The track is uploaded again, as for a repair, and the upload is discarded |
+
+Such a revision uses up no track index, so it needed a limit of its own: every marker lists all revisions. From 100 revisions on, it is refused with the remedy.

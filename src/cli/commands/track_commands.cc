@@ -53,6 +53,9 @@ void PrintChange(CommandContext& context, const TrackChange& change, const std::
                          ? fmt::format("No track was {}: {} already has this change", verb, name)
                          : fmt::format("{} {} {} track{}:\n{}", name, verb == "added" ? "has gained" : "has lost",
                                        tracks.size(), tracks.size() == 1 ? "" : "s", FormatTrackTable(tracks));
+  if (tracks.empty() &&
+      GetCurrentRevision(change.title).revision() != GetCurrentRevision(change.previous_title).revision())
+    text = fmt::format("No track was {}, but the default of {} has changed", verb, name);
   if (const std::string& sha256 = change.title.renditions(0).sha256();
       sha256 != change.previous_title.renditions(0).sha256())
     text += "\nThe export has changed, and its sha256 is now " + sha256;

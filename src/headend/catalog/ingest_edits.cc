@@ -103,7 +103,7 @@ bool IsAlreadySaved(const proto::TitleRecord& title, const proto::PublishIngestR
   const proto::TitleInfo* current = FindCurrentVersion(title);
   if (current == nullptr || IsTitleDamaged(title, is_intact)) return false;
   const bool adds_only_tracks = !request.tracks().empty() && request.renditions().empty();
-  return (adds_only_tracks || HasSameContent(*current, request)) &&
+  return (adds_only_tracks || HasSameContent(*current, request)) && request.moved_track_ids().empty() &&
          std::ranges::all_of(request.tracks(),
                              [&](const auto& track) { return ListsTrack(*current, track.track_id()); });
 }

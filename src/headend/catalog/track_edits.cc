@@ -7,8 +7,11 @@ namespace stripecast {
 namespace {
 
 // Each epoch has its own revision numbers, because an earlier one may have left a revision on an unreachable node. A
-// version has fewer revisions than this: each adds or removes one of its kMaxTrackCount tracks.
+// version has fewer revisions than this: each adds or removes one of its kMaxTrackCount tracks, or only moves tracks.
 constexpr uint32_t kRevisionsPerEpoch = 1000;
+// From this many on, no further revision may only move tracks. Every marker lists all of them.
+constexpr int kMaxMovingRevisionCount = 100;
+static_assert(kMaxMovingRevisionCount + (2 * kMaxTrackCount) < kRevisionsPerEpoch);
 
 void AppendRevision(proto::TitleInfo& version, proto::TrackRevision revision, uint64_t epoch) {
   const uint32_t last_number = GetCurrentRevision(version).revision();
@@ -97,7 +100,18 @@ Result<> AddTracks(proto::TitleInfo& version, const proto::PublishIngestRequest&
         version.name(), version.tracks_size(), kMaxTrackCount);
   }
   const bool has_new_track = std::cmp_greater(version.tracks_size(), base_count);
-  if (has_new_track) AppendRevision(version, std::move(revision), epoch);
+  const auto is_unmoved = [&](uint32_t track) {
+    return std::ranges::count(request.moved_track_ids(), version.tracks(static_cast<int>(track)).track_id()) == 0;
+  };
+  const bool moves_tracks = !std::ranges::is_partitioned(revision.tracks(), is_unmoved);
+  if (moves_tracks && !has_new_track && version.track_revisions_size() >= kMaxMovingRevisionCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot change the default track of \"{}\": it has had {} changes of tracks, which is the limit; "
+                     "remove the other default track, or replace the title",
+                     version.name(), version.track_revisions_size());
+  }
+  std::stable_partition(revision.mutable_tracks()->begin(), revision.mutable_tracks()->end(), is_unmoved);
+  if (has_new_track || moves_tracks) AppendRevision(version, std::move(revision), epoch);
 
   // A restore unites the exports of markers with one revision, so without a new one only stubs may change.
   const auto is_stub = [](const proto::RenditionInfo& rendition) { return rendition.sha256().empty(); };

@@ -219,6 +219,23 @@ TEST(TrackEditsTest, AddingAListedTrackChangesNothingUnlessItIsDamaged) {
   EXPECT_FALSE(IsTitleDamaged(title.record, IsUndamaged));
 }
 
+TEST(TrackEditsTest, AMovedTrackIsLastInANewRevisionUpToTheLimit) {
+  TrackTitle title;
+  ASSERT_TRUE(title.AddAudio("bc"));
+  const auto move_track = [&](char content) {
+    proto::PublishIngestRequest request = title.BeginIngest({&content, 1}, /*group=*/0, /*extends_version=*/true);
+    request.add_moved_track_ids(request.tracks(0).track_id());
+    return title.Publish(request);
+  };
+  EXPECT_EQ(move_track('c').value().track_revisions_size(), 2);
+  ASSERT_TRUE(move_track('b'));
+  EXPECT_FALSE(IsCurrentVersionDurable(title.record));
+  title.Restore(title.ListMarkers());
+  EXPECT_THAT(GetCurrentRevision(title.version()).tracks(), ElementsAre(0, 1, 2, 4, 3));
+  for (int count = 3; count < 100; ++count) ASSERT_TRUE(move_track(count % 2 == 0 ? 'b' : 'c'));
+  EXPECT_THAT(move_track('b').error().message, HasSubstr("100 changes"));
+}
+
 TEST(TrackEditsTest, ARepairFromTheSourcesKeepsAnAddedTrack) {
   TrackTitle title;
   ASSERT_TRUE(title.AddAudio("b"));

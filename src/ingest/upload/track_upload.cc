@@ -15,6 +15,11 @@ bool IsAudio(const proto::MediaDescription& description) {
   return !description.tracks().empty() && description.tracks(0).sample_rate() > 0;
 }
 
+bool IsChosenDefault(const proto::MediaDescription& description) {
+  if (IsAudio(description)) return description.tracks(0).label().is_chosen_default();
+  return !description.subtitles().empty() && description.subtitles(0).label().is_chosen_default();
+}
+
 // Returns whether the two tracks give the same bytes to an export.
 bool HaveSameUnits(const Manifest& first, const Manifest& second) {
   return first.timeline.init_segment() == second.timeline.init_segment() &&
@@ -50,6 +55,10 @@ TrackUpload::TrackUpload(IngestAttempt& attempt, proto::TitleLocation base,
     : attempt_(attempt), title_(std::move(base)), base_track_count_(title_.title().tracks_size()) {
   for (const auto& [index, manifest] : base_manifests)
     known_tracks_[index] = {manifest, ParseMediaDescription(manifest)};
+  // Of several chosen defaults, the last is in effect. A repeated one is then uploaded, so that the request can move
+  // it.
+  const auto is_chosen = [](const auto& known) { return IsChosenDefault(known.second.description); };
+  if (std::ranges::count_if(known_tracks_, is_chosen) > 1) std::erase_if(known_tracks_, is_chosen);
 }
 
 Task<SplitSummary> TrackUpload::UploadSource(TrackReader& reader, std::string source_sha256) {
@@ -219,6 +228,7 @@ uint32_t TrackUpload::AddTrack(Manifest manifest, ReplicaWriter& writer) {
   const std::optional<uint32_t> base_index = FindTrackIndex(title, GetCurrentRevision(title), info.track_id());
   const uint32_t index = base_index.value_or(title.tracks_size());
   if (!base_index) added_tracks_.push_back(index);
+  if (IsChosenDefault(description)) chosen_defaults_[info.kind()] = index;
   *title_.mutable_title()->add_tracks() = std::move(info);
   replica_ids_.push_back(writer.replica().replica_id());
   proto::ReplicaLocation& location = *title_.add_replicas() = writer.location();
@@ -254,6 +264,15 @@ proto::PublishIngestRequest TrackUpload::MakePublishRequest() const {
   request.mutable_tracks()->Add(title_.title().tracks().begin() + base_track_count_, title_.title().tracks().end());
   request.mutable_track_replica_ids()->Add(replica_ids_.begin(), replica_ids_.end());
   *request.mutable_renditions() = title_.title().renditions();
+  const std::vector<uint32_t> tracks = ListNextTracks();
+  const auto get_info = [this](uint32_t track) -> auto& { return title_.title().tracks(static_cast<int>(track)); };
+  for (const uint32_t chosen : chosen_defaults_ | std::views::values) {
+    const auto is_other_default = [&](uint32_t track) {
+      return track != chosen && get_info(track).kind() == get_info(chosen).kind() && get_info(track).is_default();
+    };
+    if (std::any_of(std::ranges::find(tracks, chosen), tracks.end(), is_other_default))
+      request.add_moved_track_ids(get_info(chosen).track_id());
+  }
   return request;
 }
 

@@ -69,6 +69,7 @@ class TrackUpload {
   std::map<uint32_t, KnownTrack> known_tracks_;  // By index.
   std::vector<uint64_t> replica_ids_;            // Of the new tracks.
   std::vector<uint32_t> added_tracks_;           // Those of them that the base lacks.
+  std::map<int, uint32_t> chosen_defaults_;      // By TrackInfo::Kind, the last of them with is_chosen_default.
   std::vector<QueuedSubtitles> subtitles_;
   TaskGroup preparations_;
 };

@@ -12,7 +12,6 @@ import pytest
 
 from tests.support.fixture_types import StartCluster
 from tests.support.hls_client import HlsClient, count_reservations, issue_url, look_up_stream
-from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
@@ -189,7 +188,7 @@ def test_added_default_subtitles_replace_the_default(cluster: LocalCluster, film
         playlist = HlsClient(cluster, issue_url(cluster, "film")).master_playlist
         return re.findall(r'TYPE=SUBTITLES.*LANGUAGE="(\w+)",DEFAULT=YES', playlist)
 
-    for language in ("de", "de", "nl"):
+    for language in ("de", "de", "nl", "de", "nl"):
         (tmp_path / f"{language}.ttml").write_text(TTML.format(language))
         assert cluster.run("tracks", "add", "film", tmp_path / f"{language}.ttml", "--default").stderr == ""
         assert list_default_languages() == [language]
@@ -198,13 +197,12 @@ def test_added_default_subtitles_replace_the_default(cluster: LocalCluster, film
     assert list_default_languages() == ["de"]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: a repeated command changes nothing")
 def test_earlier_default_can_become_the_default_again(cluster: LocalCluster, film: Path, tmp_path: Path) -> None:
     dub = encode_dub(tmp_path / "dub.m4a")
-    for language in ("fr", "de", "fr"):
+    for language in ("fr", "de", "fr", "fr", "de"):
         cluster.run("tracks", "add", "film", dub, "--language", language, "--default")
-    if (language := find_default_language(cluster)) != "fr":
-        raise KnownIssue(language)
+        assert find_default_language(cluster) == language
+    assert len(list_track_ids(cluster, "audio")) == 3
 
 
 def test_original_source_is_not_added_again(cluster: LocalCluster, tmp_path: Path) -> None:
