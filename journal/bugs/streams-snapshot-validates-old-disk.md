@@ -98,7 +98,12 @@ A node reports `has_restored_log` until it has caught up. A slot is kept if anot
 | Record the restore in etcd | Rejected: etcd may be restored too. The flag is on the node's disk, and arrives in the report that has the node's suspicion, so no order of starts separates them |
 | Let the node's own empty disk, or a former holder, take the slot | Rejected: either gives the old answer as silently as a spare |
 
-A group of nine or more can have a majority of intact nodes while a whole write quorum is down and, unknown to anyone, restored. That equals a crash of four nodes, and still gets a spare.
+A group of nine or more can have a majority of intact nodes while a whole write quorum is down and, unknown to anyone, restored. That equals a crash of four nodes, which at first got a spare.
+Now no slot is reassigned automatically while a write quorum is down. Nothing is lost by that: more slots are missing than there are parities, so the spare could rebuild nothing.
+
+**A revert that loses under 0.2 s** is not announced to any peer, and so not detected. By itself it loses nothing, because the node copies from all peers but one at each start. A position is lost only if three of its four disks are reverted that way and
+the fourth is dead (`UnannouncedCommitTest`). The seven disks then equal those of a seek that only the dead node received. Announcing a commit before its acknowledgement would close that, by making every write quorum larger; it would add a round trip
+and about 150 messages to each start (journal/start-cost.md) against snapshots that three servers take in the last 0.2 s before they stop together. Not built.
 
 **Tests.** `tests/integration/accounts/test_restored_revocations.py`, `SparePolicyTest`, and `RestoreDetectionTest.DetectsALogWithoutAnIdentityThatWasOverwrittenInPlace`.
 

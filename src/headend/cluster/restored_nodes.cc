@@ -17,6 +17,11 @@ bool IsNeededByRestoredNodes(const GroupView& group, int slot) {
   return restored_slots != 0 && GetQuorumPolicy(group.config).IsPositionWriteQuorum(uncertain_slots);
 }
 
+bool MayBeNeededByRestoredNodes(const GroupView& group, int slot) {
+  return IsNeededByRestoredNodes(group, slot) ||
+         GetQuorumPolicy(group.config).IsPositionWriteQuorum(group.suspected_slots | group.unreachable_slots);
+}
+
 SlotMask FindIrreplaceableSlots(const GroupView& group) {
   SlotMask slots = 0;
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {

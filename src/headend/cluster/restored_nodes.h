@@ -11,6 +11,10 @@ namespace stripecast {
 // Returns whether restored nodes of `group` may need a position or revocation that only the holder of `slot` has.
 bool IsNeededByRestoredNodes(const GroupView& group, int slot);
 
+// The same, or a whole write quorum is down, whose nodes may have been restored without having reported that yet. The
+// others then still are a majority only in a group of nine or more, and too few to rebuild a slot.
+bool MayBeNeededByRestoredNodes(const GroupView& group, int slot);
+
 // Returns the suspected or unreachable slots for which IsNeededByRestoredNodes is true.
 SlotMask FindIrreplaceableSlots(const GroupView& group);
 

@@ -190,7 +190,7 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
     const SlotMask down_slots = group.suspected_slots & group.unreachable_slots;
     if (report->has_failed_disk() && GetErasureScheme(group.config).CountTolerableFaults(down_slots) > 0) continue;
     const bool is_preferred = CompletesSooner(group, slot, former, *report);
-    if (!is_preferred && (!IsReplacementDue(group, slot) || IsNeededByRestoredNodes(group, slot))) continue;
+    if (!is_preferred && (!IsReplacementDue(group, slot) || MayBeNeededByRestoredNodes(group, slot))) continue;
     GroupChange change = StartSlotChange(group, slot, "slot_returned", node->name() + " is reinstated");
     change.AssignSlot(slot, *node);
     change.config.mutable_slots(slot)->mutable_former_holders()->rbegin()->set_is_displaced(is_preferred);
@@ -202,7 +202,7 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
 std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, int slot) {
   if (!HasSlot(group.suspected_slots, slot) || !CanRebuild(group, slot, group.unrebuilt_slots)) return std::nullopt;
   const proto::NodeProperties* node = FindNewDisk(state_, group, slot, now_);
-  if (node == nullptr || IsNeededByRestoredNodes(group, slot)) return std::nullopt;
+  if (node == nullptr || MayBeNeededByRestoredNodes(group, slot)) return std::nullopt;
   // Another machine may have the name by mistake, so it waits like any spare.
   const bool is_same_machine = node->internal_address() == group.config.slots(slot).internal_address();
   if (!is_same_machine && !IsReplacementDue(group, slot)) return std::nullopt;
@@ -248,7 +248,7 @@ std::optional<GroupChange> SparePolicy::SeparateDomains(const GroupView& group, 
 
 std::optional<GroupChange> SparePolicy::TakeSpare(const GroupView& group, int slot, const Spare* spare,
                                                   bool is_eviction) {
-  if (spare == nullptr || IsNeededByRestoredNodes(group, slot)) return std::nullopt;
+  if (spare == nullptr || MayBeNeededByRestoredNodes(group, slot)) return std::nullopt;
   GroupChange change = PlanSpareAssignment(group, slot, *spare, is_eviction);
   spares_.erase(spares_.begin() + (spare - spares_.data()));
   return change;

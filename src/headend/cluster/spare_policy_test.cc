@@ -80,6 +80,14 @@ TEST(SparePolicyTest, CountsNodesThatHaveNotStartedOnlyBesideARestoredNode) {
   }
 }
 
+TEST(SparePolicyTest, WaitsWhileAWriteQuorumOfALargeGroupIsDown) {
+  GroupWithDeadNode cluster(12, /*restored_count=*/0);
+  cluster.group.unreachable_slots |= GetSlotBit(10) | GetSlotBit(11);
+  EXPECT_TRUE(cluster.IsReplacementPlanned());
+  cluster.group.unreachable_slots |= GetSlotBit(9);
+  EXPECT_FALSE(cluster.IsReplacementPlanned());
+}
+
 TEST(SparePolicyTest, GivesNoNewDiskTheSlotThatRestoredNodesNeed) {
   for (const int restored_count : {2, 3}) {
     GroupWithDeadNode cluster(8, restored_count);
