@@ -1,6 +1,6 @@
 # A CMCD position is later than the playhead
 
-**Prefetching: fixed, except after a change of gateways.** Shaka Player with `segmentPrefetchLimit: 10` had a stored position of 14 s while its playhead was at 0.04 s.
+**Prefetching: fixed.** Shaka Player with `segmentPrefetchLimit: 10` had a stored position of 14 s while its playhead was at 0.04 s.
 `bl` omits prefetched segments, and the gateway allowed for two.
 
 | Option | Result |
@@ -9,7 +9,8 @@
 | Let the position advance no faster than real time | It catches up with the wrong estimate during a pause, and lags for good after a seek inside the buffer |
 | The longest run of adjacent segments that were requested with an empty buffer (chosen) | A player fills its prefetch queue at each start and seek, before it has appended anything. Dragging the seek bar can only make the position earlier |
 
-A gateway that takes a playback over has seen no such run. Storing the depth with the position would fix that; storing nothing until the next seek would instead freeze the position of every player.
+A gateway that takes a playback over has seen no such run, so the nodes store a depth above two in the stream's record, and state it in their notices. A resume resets it, since the next player may differ.
+Storing no position until the next seek would instead have frozen that of every player. A load balancer that spreads one run over several gateways still hides it from all.
 
 **A seek back inside the buffer: open.** The player sends no request, so no server can know. A player that needs an exact position must report it.
 

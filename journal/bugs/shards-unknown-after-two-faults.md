@@ -40,3 +40,28 @@ A model-run reviewer who had not written the argument accepts its core: no rule 
 | The revocation | **Accepted.** Every copy of it is destroyed, by three commands with `--accept-data-loss`. All earlier URLs are then revoked, so a resume needs the backend or a newly signed URL, and either could also start a new stream. Refusing each resume would protect nothing more, and would take intact positions |
 | The key, if the outages overlap | **Accepted as a conflict.** Each key could need one fixed group. One group's outage would then fail half of the keyed starts, which the promise of isolation forbids |
 | The key, if both groups are healthy in between | **Not covered by the argument, and open.** B could have copied A's keys meanwhile, but nothing does so, however long that time is. The second case of `TwoGroupOutageTest.ExpectedFailure*` waits 10 minutes. A fix is a `ShardMover` pass over the recent records after each return, with a durable note that one is due |
+
+## The fixes: etcd as the witness
+
+Both arguments hold for the groups' disks only. `ShardWitness` now records in etcd what a group has missed, which costs nothing while all groups are available.
+
+**The revocation.** If a covered, stopped stream's group is unavailable, the head-end stores the revocation in etcd before it answers, and deletes it after the last mark. The rebuild after a loss of shards gives those that remain
+to every group first. Nobody needs to take the marking over from a head-end that has ended: the marks matter only in that rebuild. A failure of etcd does not fail the revocation. It is now lost only if all three groups of its shard are
+abandoned and etcd has lost it or was down too, that is, with every copy.
+
+**The key.** With two members, a keyed start that reaches only one marks the other as lagging, in a transaction that fails if the answering one has that mark. So one group always has every key, and the other answers `unavailable` while it is alone.
+Once both are available, a move of the shards from the two to the same two copies everything, and clears the marks unless they were renewed meanwhile.
+
+| Option | Keyed starts while one of two groups is down |
+|---|---|
+| Require both groups for an unknown key | All fail. The load generator, like a careful backend, sends a key with every start |
+| One fixed group for each key | Half fail, and the registration needs a further consistency level |
+| The witness (chosen) | All succeed, unless etcd is down too, or the other group has returned alone. Each takes two transactions |
+
+- The mark follows the write, so that the copy which clears it has the record. It precedes the read, because a read that found nothing may have preceded such a copy.
+- A request waits for a group that is only slow. Otherwise each late answer would cost a copy of all records.
+- The write is a second one by the head-end that took the request, in clusters of two groups only. In `RegisterStream`, a failure of etcd would also have failed the renewals with which viewers leave a lost group.
+- The same reading found that a repeated key trusted a final copy from one of two groups, although the other may have resumed the stream since. Like a resume, it now needs both.
+
+**Left.** If etcd also loses the mark, by a wipe or a restored snapshot, before the groups have been available together, the original argument applies to all servers: `TwoGroupOutageTest.ExpectedFailure*`.
+A mark of the opposite sense ("complete") would detect a wipe but no snapshot, and would fail keyed starts after every wipe beside a lost group.

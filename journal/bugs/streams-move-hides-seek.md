@@ -12,9 +12,11 @@ an idempotency key, reads the new group at once. If the owner failed during the 
 **Fix.** A list, lookup, resume or repeated admission of a moved stream also reads the previous group, if that is available: `MergeOriginPosition`. It costs one quorum read, until the stream's next ticket.
 Holding back the old nodes' acknowledgements during a move was rejected, because a seek would then wait for a head-end.
 
-**Left.** If the previous group is lost too, before its position has been passed on, the earlier position is returned until the viewer's next report.
+**If the previous group is lost too,** the earlier position was at first returned as exact. A reader could not tell a finished move from an unfinished one, so it could not fail either. `MoveOrigin.state` now says so: the old owner
+always registers the record after the pointer's write, as `ENDED`, and a renewal that brings the viewer's own position sets `LEFT`. Until then, or until a report in the new group, the position is stale without the old group, like that of any active stream
+of a lost group. The renewal's position was also ignored, because the stream was already in the group that received it. The cost is one more shard write for each move, which saves the later reads.
 
-**Test.** `ShardTest.ASeekCountsWhileAMoveIsUnfinished`.
+**Tests.** `MovingStreamTest`.
 
 ## The first report after a move
 
@@ -26,5 +28,5 @@ Holding back the old nodes' acknowledgements during a move was rejected, because
 
 ## A cost of the first fix
 
-While the previous group is being removed, its nodes may refuse the read before a head-end knows of the removal. For up to a minute after the move, a list then marks the right position `is_stale`, and a lookup
-or resume gets `unavailable`. Seed 805 had one such list, 0.3 s before the removal was acknowledged.
+While the previous group was being removed, its nodes could refuse the read before a head-end knew of the removal. A list then marked the right position `is_stale`, as once in seed 805, and a resume got `unavailable`.
+A move that has `ENDED` is no longer read there: `MovingStreamTest.AFinishedMoveDoesNotNeedTheOldGroup`.

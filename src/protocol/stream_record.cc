@@ -28,14 +28,16 @@ auto GetViewerVersion(const proto::StreamRecord& record) {
   const proto::StreamViewer& viewer = record.viewer();
   // The others only break ties, which a repeated write of one resume epoch can cause.
   return std::tuple(viewer.has_ticket_epoch() ? viewer.ticket_epoch() : record.ticket().resume_epoch(),
-                    viewer.start_epoch(), viewer.has_several_holders(), !viewer.is_stopping());
+                    viewer.start_epoch(), viewer.has_several_holders(), !viewer.is_stopping(),
+                    viewer.move_origin().state());
 }
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
   return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
                     record.link_revocation_unix_ms(), record.forwarded_epoch(), record.used_epoch(),
                     record.has_used_start_epoch(), record.used_start_epoch(), record.limit_ballot(),
-                    record.has_shard_entry(), record.shard_entry().final_epoch(), record.shard_map().version());
+                    record.has_shard_entry(), record.shard_entry().final_epoch(), record.shard_map().version(),
+                    record.prefetch_depth());
 }
 
 }  // namespace
@@ -101,7 +103,10 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   }
   target.set_position_us(position.second);
   const auto previous_fields = GetMonotonicFields(target);
-  target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
+  const auto [viewer_epoch, prefetch_depth] = std::max({std::pair(target.viewer_epoch(), target.prefetch_depth()),
+                                                        std::pair(source.viewer_epoch(), source.prefetch_depth())});
+  target.set_viewer_epoch(viewer_epoch);
+  target.set_prefetch_depth(prefetch_depth);
   target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
   target.set_is_revoked(target.is_revoked() || source.is_revoked());
   target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));

@@ -77,6 +77,7 @@ void StreamLease::HoldStream(TimePoint end_time) {
 }
 
 uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time) {
+  position.set_prefetch_depth(prefetch_depth_);
   if (is_durable || unstored_position_) {
     position.set_id(++last_position_id_);
     unstored_position_ = position;
@@ -88,6 +89,12 @@ uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durab
   const Duration delay = std::clamp(kPositionBatchDelay + spare_time, kPositionBatchDelay, kGatewayLeaseInterval);
   Broadcast(std::move(update), unstored_position_ ? 0s : delay);
   return position.id();
+}
+
+void StreamLease::RaisePrefetchDepth(uint32_t depth) {
+  if (depth <= prefetch_depth_) return;
+  prefetch_depth_ = depth;
+  SendPosition(unstored_position_.value_or(proto::PlayerPosition()), /*is_durable=*/true);
 }
 
 bool StreamLease::IsPositionStored(uint64_t id) const {
@@ -104,6 +111,7 @@ void StreamLease::HandleNotice(SlotIndex slot, const proto::WatchNotice& notice)
     stored_version_ = version;
     is_stored_as_paused_ = notice.is_paused();
   }
+  prefetch_depth_ = std::max(prefetch_depth_, notice.prefetch_depth());
   if (notice.kind() == proto::WatchNotice::SERVED_ELSEWHERE) {
     is_served_elsewhere_ = true;
   } else if (notice.kind() == proto::WatchNotice::FENCE) {

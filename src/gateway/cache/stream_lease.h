@@ -36,6 +36,8 @@ class StreamLease {
   // or an earlier one is not stored yet. Any other report waits briefly for a shared message, and up to `spare_time`
   // longer.
   uint64_t SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time = 0s);
+  // Stores `depth` for the playback's other gateways, if it exceeds prefetch_depth().
+  void RaisePrefetchDepth(uint32_t depth);
   // Returns whether that report or a later one is on a write quorum's disks, and stored_version() has a read quorum's.
   [[nodiscard]] bool IsPositionStored(uint64_t id) const;
 
@@ -51,6 +53,8 @@ class StreamLease {
   // The highest that a node has stated, and that report's state.
   [[nodiscard]] PositionVersion stored_version() const { return stored_version_; }
   [[nodiscard]] bool is_stored_as_paused() const { return is_stored_as_paused_; }
+  // The highest that this gateway or a node has stated, or 0; see PrefetchDetector.
+  [[nodiscard]] uint32_t prefetch_depth() const { return prefetch_depth_; }
   [[nodiscard]] TimePoint hold_end_time() const { return hold_end_time_; }
   // That of the holds which the nodes had when they accepted the ticket.
   [[nodiscard]] TimePoint inherited_hold_end_time() const { return inherited_hold_end_time_; }
@@ -77,6 +81,7 @@ class StreamLease {
   bool is_served_elsewhere_ = false;
   bool is_stored_as_paused_ = false;
   PositionVersion stored_version_;
+  uint32_t prefetch_depth_ = 0;
   TimePoint hold_end_time_;
   TimePoint inherited_hold_end_time_;
   uint64_t last_position_id_ = 0;

@@ -287,8 +287,11 @@ void Playback::RecordVideoRequest(const RequestScope& scope, const FilePlan& pla
   const std::vector<Segment>& segments = plan.rendition->tracks[kVideoTrack].segments;
   const auto segment = std::ranges::lower_bound(segments, plan.first_unit, {}, &Segment::last_unit);
   prefetch_detector_.RecordRequest(segment - segments.begin(), cmcd->buffer_length.value_or(0s) == 0s);
+  StreamLease& lease = *access_.lease();
+  if (prefetch_detector_.depth() > PrefetchDetector::kMinDepth) lease.RaisePrefetchDepth(prefetch_detector_.depth());
   if (!cmcd->buffer_length) return;
-  const UnitIndex unit = std::ranges::prev(segment, prefetch_detector_.depth(), segments.begin())->first_unit;
+  const ptrdiff_t depth = std::max<ptrdiff_t>(prefetch_detector_.depth(), lease.prefetch_depth());
+  const UnitIndex unit = std::ranges::prev(segment, depth, segments.begin())->first_unit;
   positions_.StoreEstimate(
       plan.rendition->ConvertToPresentationTime(timeline.GetStartTime(unit)) - *cmcd->buffer_length, scope.start_time,
       access_.media()->GetTimingRendition());

@@ -186,9 +186,11 @@ void PlaybackStarter::RestartIfReplaced(const std::shared_ptr<Start>& start, con
   start->reservation = {};
   const auto handle_title = [this, start, error](const Result<proto::TitleLocation>& location) {
     if (!location) return start->done(MakeRetryable(ForwardError(location)));
-    if (location->title().version() == start->title.version()) return start->done(std::unexpected(error));
+    const bool has_stream = start->claims.stream_id() != 0;
+    if (location->title().version() == (has_stream ? start->claims.title_version() : start->title.version()))
+      return start->done(std::unexpected(error));
     SetTitle(*start, location->title());
-    RequestAdmission(start, Claimant::kNewPlayback);
+    has_stream ? LookUpStream(start) : RequestAdmission(start, Claimant::kNewPlayback);
   };
   CatalogApi(table_.headend()).LookUpTitle(start->claims.link().title(), handle_title);
 }
@@ -228,6 +230,9 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   playback.Start(*admission, std::move(start->reservation), start->options.is_aborted,
                  [this, start, &playback, has_all_renditions, has_tracks = HasTracks(*ticket),
                   media_time = admission->start_time](const Result<PlaybackMedia*>& media) {
+                   // The reservation has ended before its first use, and a replaced version takes no new one.
+                   if (!media && media.error().code == ErrorCode::kNotFound)
+                     return RestartIfReplaced(start, ApiError{media.error()});
                    if (!media) return start->done(MakeRetryable(ForwardError(media)));
                    PresentationFiles& files = (*media)->files;
                    // Head-ends cannot tell that a title is MPEG-TS.

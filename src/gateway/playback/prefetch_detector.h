@@ -10,6 +10,9 @@ namespace stripecast {
 // prefetches shows that number at each start or seek, by requesting adjacent segments while its buffer is still empty.
 class PrefetchDetector {
  public:
+  // Covers the default settings of the libraries, also at a gateway that has seen no start or seek.
+  static constexpr ptrdiff_t kMinDepth = 2;
+
   // Parallel requests may arrive in any order.
   void RecordRequest(ptrdiff_t segment_index, bool is_buffer_empty) {
     if (!is_buffer_empty || std::ssize(segment_indexes_) == kMaxDepth) segment_indexes_.clear();
@@ -25,8 +28,6 @@ class PrefetchDetector {
   [[nodiscard]] ptrdiff_t depth() const { return depth_; }
 
  private:
-  // Covers the default settings of the libraries, also at a gateway that has seen no start or seek.
-  static constexpr ptrdiff_t kMinDepth = 2;
   static constexpr ptrdiff_t kMaxDepth = 64;
 
   std::set<ptrdiff_t> segment_indexes_;  // Requested since the buffer became empty.

@@ -77,7 +77,7 @@ Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<pro
 Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
   std::map<GroupIndex, std::vector<proto::StreamRecord*>> records_by_group;
   for (auto& [id, record] : records) {
-    if (!record.is_pointer()) continue;
+    if (!record.is_pointer() && !MayOriginHaveLaterPosition(record)) continue;
     const GroupIndex group = record.ticket().group();
     const GroupView* view = context_.cluster.IsGroupRemoved(group) ? ResolveGroup(context_.cluster, group) : nullptr;
     records_by_group[view == nullptr ? group : view->config.group()].push_back(&record);
@@ -201,13 +201,27 @@ Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, Strea
     record.set_is_revoked(true);
     if (!record.is_pointer()) streams.try_emplace(id, std::move(record));
   }
-  // A stream whose own record is marked stays revoked if the shard is lost.
-  for (auto& [group, copies] : unmarked_copies) tasks_.AddTask(MarkRevokedStreams(std::move(copies), revocation));
+  // A stream whose own record is marked stays revoked if the shard is lost. This process may end before an unavailable
+  // group returns, so the witness has the revocation until then.
+  const bool needs_witness = std::ranges::any_of(unmarked_copies, [this](const auto& entry) {
+    return !context_.cluster.IsGroupRemoved(entry.first) && !IsGroupWritable(context_.cluster, entry.first);
+  });
+  tasks_.AddTask(MarkRevokedStreams(std::move(unmarked_copies), revocation, needs_witness));
+  if (needs_witness) co_await witness_.StoreRevocation(revocation);
   timer.StartAfter({});
   co_return {};
 }
 
-Task<> AccountDirectory::MarkRevokedStreams(RecordList copies, proto::StreamRecord revocation) {
+Task<> AccountDirectory::MarkRevokedStreams(std::map<GroupIndex, RecordList> copies, proto::StreamRecord revocation,
+                                            bool is_witnessed) {
+  TaskGroup marks;
+  for (auto& [group, records] : copies) marks.AddTask(MarkStreamsInGroup(std::move(records), revocation));
+  co_await marks.WaitForResult();
+  if (is_witnessed) co_await witness_.DeleteRevocation(revocation);
+  co_return {};
+}
+
+Task<> AccountDirectory::MarkStreamsInGroup(RecordList copies, proto::StreamRecord revocation) {
   const TimePoint deadline = context_.loop.Now() + kRevocationRetention;
   for (auto copy = copies.begin(); copy != copies.end() && context_.loop.Now() < deadline;) {
     const auto marked = co_await registry_.ReconcileStream(*copy, revocation);

@@ -14,8 +14,8 @@ namespace stripecast {
 class AccountDirectory {
  public:
   // The referents must outlive this object.
-  AccountDirectory(StreamContext context, ShardClient& shards, StreamRegistry& registry)
-      : context_(context), shards_(shards), registry_(registry) {}
+  AccountDirectory(StreamContext context, ShardClient& shards, ShardWitness& witness, StreamRegistry& registry)
+      : context_(context), shards_(shards), witness_(witness), registry_(registry) {}
 
   struct StreamList {
     RecordList records;  // From the latest start to the earliest. One whose group is unavailable has may_be_stale.
@@ -50,11 +50,14 @@ class AccountDirectory {
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);
-  // Writes `revocation` into the streams' own records, one at a time. It skips a stream whose group is unavailable.
-  Task<> MarkRevokedStreams(RecordList copies, proto::StreamRecord revocation);
+  // Writes `revocation` into the streams' own records, and then deletes the witness's copy if `is_witnessed`.
+  Task<> MarkRevokedStreams(std::map<GroupIndex, RecordList> copies, proto::StreamRecord revocation, bool is_witnessed);
+  // Does so for one group, one stream at a time. It waits while the group is unavailable.
+  Task<> MarkStreamsInGroup(RecordList copies, proto::StreamRecord revocation);
 
   StreamContext context_;
   ShardClient& shards_;
+  ShardWitness& witness_;
   StreamRegistry& registry_;
   TaskGroup tasks_;
 };

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kLagCheckInterval = 2s;
 // A version is the leading group, a sequence number and the owner's term, from the highest bits down. The lowest group
 // only rises, so a map outranks each one that an earlier leader may have left on a few nodes.
 constexpr int kSequenceShift = 26;
@@ -77,15 +78,29 @@ Result<> ShardBalancer::CheckRemoval() const {
 }
 
 Task<> ShardBalancer::FollowGroups() {
+  TimePoint lag_check_time = context_.loop.Now();
   for (Duration delay = kCheckInterval;;) {
     co_await SleepFor(context_.loop, delay);
     Result<> result;
-    if (IsLeader() && !IsSettled() && CheckGroups()) result = co_await BalanceShards();
+    if (IsLeader() && !IsSettled() && CheckGroups()) result = co_await BalanceShards(/*needs_new_move=*/false);
+    if (context_.loop.Now() >= lag_check_time && IsLeader() && IsSettled() && shards_.table()->HasTwoMembers() &&
+        CheckGroups()) {
+      result = co_await UpdateLaggingGroups();
+      lag_check_time = context_.loop.Now() + kLagCheckInterval;
+    }
     delay = result ? kCheckInterval : std::min(2 * delay, kMaxRetryDelay);
   }
 }
 
-Task<> ShardBalancer::BalanceShards() {
+Task<> ShardBalancer::UpdateLaggingGroups() {
+  auto marks = co_await witness_.ReadLagMarks();
+  if (!marks || marks->entries.empty()) co_return {};
+  const Result<> moved = co_await BalanceShards(/*needs_new_move=*/true);
+  if (!moved) co_return moved;
+  co_return co_await witness_.ClearLagMarks(std::move(*marks));
+}
+
+Task<> ShardBalancer::BalanceShards(bool needs_new_move) {
   // 1. Read the latest map. After the first read, no earlier owner can complete the write of one.
   const auto stored = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, kShardMapId);
   if (!stored) co_return ForwardError(stored);
@@ -101,7 +116,8 @@ Task<> ShardBalancer::BalanceShards() {
 
   // 2. Begin a move, or continue the present one.
   proto::ShardMap map = table == nullptr ? proto::ShardMap() : table->map();
-  const bool needs_move = map.next_groups().empty() && !std::ranges::equal(map.groups(), members);
+  const bool needs_move = map.next_groups().empty() && (needs_new_move || !std::ranges::equal(map.groups(), members));
+  if (needs_new_move && !needs_move) co_return MakeError(ErrorCode::kUnavailable, "an earlier move is unfinished");
   if (needs_move) map.mutable_next_groups()->Add(members.begin(), members.end());
   if (needs_rebuild) map.set_is_rebuilding(true);
   if (needs_move || needs_rebuild) map = MakeSuccessor(std::move(map));
@@ -135,6 +151,9 @@ Task<> ShardBalancer::SpreadGlobalRevocations(const ShardTable* table) {
   }
   if (table == nullptr ? WereLegacyRevocationsLost(context_.cluster, read->records)
                        : table->HasLostShards(context_.cluster) && !table->map().is_rebuilding()) {
+    const auto unmarked = co_await witness_.ReadRevocations();
+    if (!unmarked) co_return ForwardError(unmarked);
+    request.mutable_records()->Add(unmarked->begin(), unmarked->end());
     spdlog::warn("revocations were lost with abandoned groups; revoking all URLs that have been signed so far");
     proto::StreamRecord& revocation = *request.add_records();
     revocation.mutable_ticket()->set_stream_id(std::to_underlying(GetAllLinksRevocationId()));

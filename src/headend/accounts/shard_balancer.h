@@ -1,6 +1,7 @@
 #pragma once
 
 #include "headend/accounts/shard_client.h"
+#include "headend/accounts/shard_witness.h"
 
 namespace stripecast {
 
@@ -9,12 +10,13 @@ namespace stripecast {
 //
 // A move has two maps. The first adds the next members, and requests then need a quorum of both sets. Once each group's
 // ShardMover has finished, the second drops the previous members. A move needs every group, and is never cancelled.
-// The first move of a cluster, and one after a loss of shards, also rebuilds the entries. Not thread-safe.
+// The first move of a cluster, and one after a loss of shards, also rebuilds the entries. A move from two members
+// to the same two gives each what it has missed. Not thread-safe.
 class ShardBalancer {
  public:
-  // `shards` and `quorum` must outlive this object.
-  ShardBalancer(StreamContext context, ShardClient& shards, PositionQuorum& quorum)
-      : context_(context), shards_(shards), quorum_(quorum) {}
+  // The referents must outlive this object.
+  ShardBalancer(StreamContext context, ShardClient& shards, ShardWitness& witness, PositionQuorum& quorum)
+      : context_(context), shards_(shards), witness_(witness), quorum_(quorum) {}
 
   // Succeeds if the shards no longer need the group. The error has kPositionCopyPhrase while a move makes progress.
   [[nodiscard]] Result<> CheckRemoval() const;
@@ -25,8 +27,12 @@ class ShardBalancer {
   // Fails unless this head-end knows every group, and all are available.
   [[nodiscard]] Result<> CheckGroups() const;
   Task<> FollowGroups();
-  Task<> BalanceShards();
-  // Gives every group the revocations that have no shard. Revokes all links if others were lost under `map`.
+  // With `needs_new_move`, it succeeds only after a move that has begun during the call.
+  Task<> BalanceShards(bool needs_new_move);
+  // Copies the records to the groups that the witness marks as lagging, and clears the marks.
+  Task<> UpdateLaggingGroups();
+  // Gives every group the revocations that have no shard. If others were lost under `table`, it adds those of
+  // the witness, and revokes all links.
   Task<> SpreadGlobalRevocations(const ShardTable* table);
   [[nodiscard]] proto::ShardMap MakeSuccessor(proto::ShardMap map) const;
   // Stores `map` in this group, and then in all others.
@@ -36,6 +42,7 @@ class ShardBalancer {
 
   StreamContext context_;
   ShardClient& shards_;
+  ShardWitness& witness_;
   PositionQuorum& quorum_;
   std::shared_ptr<const ShardTable> published_table_;
   Task<> task_ = FollowGroups();

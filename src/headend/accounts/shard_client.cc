@@ -165,6 +165,7 @@ Task<ShardRead> ShardClient::AccessHolders(const ShardTable& table, ShardIndex s
       ++pending_count;
       CallGroup(group, request, lifetime.Bind([&, group](const Result<QuorumRead>& read) {
         answers[group] = AddAnswer(group, read, result.records, result.cause);
+        if (answers[group] != kNone) result.answering_groups.push_back(group);
         --pending_count;
         needs_hedge |= answers[group] < consistency;
         signal_event();

@@ -14,7 +14,8 @@ struct ShardRead {
 
   StreamRecordMap records;  // By key. They are valid at any consistency, but only it says which may be missing.
   ShardConsistency consistency = ShardConsistency::kCurrent;
-  std::string cause;  // Of a consistency below the requested one.
+  std::string cause;            // Of a consistency below the requested one.
+  HolderList answering_groups;  // Only for one shard.
 };
 
 // A head-end's access to the account shards. It calls the holders' nodes directly, so it needs no owner and no etcd.

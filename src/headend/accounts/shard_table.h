@@ -31,6 +31,8 @@ class ShardTable {
 
   [[nodiscard]] const proto::ShardMap& map() const { return map_; }
   [[nodiscard]] bool IsMoving() const { return !map_.next_groups().empty(); }
+  // Then one holder may store a record alone, and the other may later answer alone.
+  [[nodiscard]] bool HasTwoMembers() const { return map_.groups_size() == 2 || map_.next_groups_size() == 2; }
   [[nodiscard]] bool HasMember(GroupIndex group) const;
   // Returns whether so many members were removed before their move that acknowledged records may be lost.
   [[nodiscard]] bool HasLostShards(const ClusterView& cluster) const;

@@ -3,6 +3,7 @@
 #include "headend/accounts/account_test_fixture.h"
 #include "headend/accounts/shard_entry.h"
 #include "headend/accounts/shard_table.h"
+#include "headend/accounts/shard_witness.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
@@ -59,6 +60,7 @@ class ShardTest : public AccountTest {
     return world.Await<Admission>(
         [&](auto done) { api.ResumeStreamAs(admission.stream_id, {.allows_stale_position = true}, done); });
   }
+  size_t CountWitnessKeys() { return database.ReadRange(MakePrefixRange("shards/"))->entries.size(); }
   void ExpectPosition(const std::string& account, Duration position, bool is_stale = false) {
     const Json streams = ListPositions(account);
     ASSERT_EQ(streams.size(), 1) << account;
@@ -312,69 +314,187 @@ TEST_F(MissedRevocationTest, OutlastsTheLossOfItsShardAfterTheGroupsReturn) {
   EXPECT_FALSE(CanResumeAnyStream());
 }
 
-// Only the head-end that took the request still has the revocation then.
-TEST_F(MissedRevocationTest, ExpectedFailureOutlastsTheLossOfItsShardAndOfItsHeadendDuringTheOutage) {
+TEST_F(MissedRevocationTest, OutlastsTheLossOfItsShardAndOfItsHeadendDuringTheOutage) {
   for (size_t index = 0; index < headends.size(); ++index)
     headends[index].emplace(world, fmt::format("headend-{}", index), keys, catalog, database);
   SetOwner(0, 0);
   RemoveOtherGroups();
   SetGroupDown(0, false);
   world.RunFor(10s);
-  const bool is_resumed = CanResumeAnyStream();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_resumed), "is_resumed");
-}
-
-// The stream's shard names the new group, while its viewer still reports to the old one.
-TEST_F(ShardTest, ASeekCountsWhileAMoveIsUnfinished) {
-  proto::ShardMap map;
-  for (const GroupIndex group : {0, 1, 2}) map.add_groups(group);
-  std::string account = "customer";
-  while (ShardTable(map).ListHolders(GetAccountShard(account)).front() != 1) account += "x";
-  // With a key, a lookup starts in the shard's first group, and not in the queue of the group that the stream leaves.
-  const Admission admission = AdmitForAccount(account, "order-1").value();
-  AttachViewer(admission).value();
-  ReportPosition(admission, {.generation = 1, .media_time = 90s});
-
-  SetServingGroup(1);
-  configs[0].set_is_draining(true);
-  for (auto& headend : headends) headend->groups[0].config.set_is_draining(true);
-  ASSERT_TRUE(world.RunUntil([this] { return CountReservations(1, 1) == 1; }));
-  headends[0]->process.SetPaused(true);
-  ReportPosition(admission, {.generation = 2, .media_time = 20s});
-
-  ExpectPosition(account, 20s);
-  const proto::StreamInfo stream = LookUpStream(admission).value();
-  EXPECT_EQ(stream.group(), 1);
-  EXPECT_EQ(stream.position_s(), 20);
-}
-
-// The parameter is the time for which both groups are available between their outages.
-class TwoGroupOutageTest : public ShardTest, public testing::WithParamInterface<Duration> {};
-
-// A start needs only one of two groups, and nothing copies it to the other afterwards.
-TEST_P(TwoGroupOutageTest, ExpectedFailureAKeyKeepsItsStream) {
-  RemoveGroup(2);
-  world.RunFor(5s);
-  SetGroupDown(1, true);
-  const Admission first = AdmitForAccount("customer", "order-1").value();
-  ReportPosition(first, {.media_time = 90s, .is_closed = true});
-  world.RunFor(1min);
-  SetGroupDown(0, GetParam() == 0s);
-  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {  // A paused node would still receive the earlier requests.
-    nodes[1][slot].reset();
-    nodes[1][slot].emplace(world, keys, configs[1], slot);
+  for (const Admission& stream : streams_) {
+    const Result<Admission> resumed = ResumeStream(stream);
+    EXPECT_EQ(resumed ? ErrorCode{} : resumed.error().code, ErrorCode::kPermissionDenied);
   }
-  SetGroupDown(1, false);
-  world.RunFor(GetParam());
+}
+
+TEST_F(MissedRevocationTest, IsInEtcdOnlyUntilTheGroupHasItOrItExpires) {
+  EXPECT_EQ(CountWitnessKeys(), streams_.size());
+  SetGroupDown(0, false);
+  world.RunFor(5s);
+  EXPECT_EQ(CountWitnessKeys(), 0);
+
+  MemoryStore store(client_process.loop(), database);
+  ShardWitness witness(client_process.loop(), store);
+  for (auto& headend : headends) headend.reset();
+  for (const GroupIndex group : {0, 1, 2, 3, 4, 5})
+    std::ranges::for_each(nodes[group], &std::optional<TestNode>::reset);
+  proto::StreamRecord revocation = MakeRevocation(/*link_id=*/0, "customer", /*revocation_unix_ms=*/1);
+  SetUpdateTime(client_process.loop().GetWallTime() - kRevocationRetention + 7h, revocation);
+  const Task<> write = witness.StoreRevocation(revocation);
+  world.RunFor(7h);
+  EXPECT_EQ(CountWitnessKeys(), 1);
+  world.RunFor(6h);
+  EXPECT_EQ(CountWitnessKeys(), 0);
+}
+
+// A stream at 90 s, whose group 0 is drained into group 1.
+class MovingStreamTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    ShardTest::SetUp();
+    proto::ShardMap map;
+    for (const GroupIndex group : {0, 1, 2}) map.add_groups(group);
+    while (ShardTable(map).ListHolders(GetAccountShard(account_)).front() != 1) account_ += "x";
+    // With a key, a lookup starts in the shard's first group, and not in the queue of the group that the stream leaves.
+    admission_ = AdmitForAccount(account_, "order-1").value();
+    AttachViewer(admission_).value();
+    ReportPosition(admission_, {.generation = 1, .media_time = 90s});
+
+    SetServingGroup(1);
+    configs[0].set_is_draining(true);
+    for (auto& headend : headends) headend->groups[0].config.set_is_draining(true);
+    ASSERT_TRUE(world.RunUntil([this] { return CountReservations(1, 1) == 1; }));
+  }
+  // The stream's shard then names the new group, while its viewer still reports to the old one.
+  void SeekDuringMove() {
+    headends[0]->process.SetPaused(true);
+    ReportPosition(admission_, {.generation = 2, .media_time = 20s});
+  }
+  void ExpectExactPosition(Duration position) {
+    ExpectPosition(account_, position);
+    const proto::StreamInfo stream = LookUpStream(admission_).value();
+    EXPECT_EQ(stream.group(), 1);
+    EXPECT_EQ(stream.position_s(), ToSeconds(position));
+  }
+  Result<Json> SendStreamRequest(const std::string& method, const std::string& suffix, const Json& body = {}) {
+    return SendRequest({method, fmt::format("/v1/streams/{}{}", FormatId(admission_.stream_id), suffix), body});
+  }
+
+  std::string account_ = "customer";
+  Admission admission_;
+};
+
+TEST_F(MovingStreamTest, ASeekCountsWhileTheMoveIsUnfinished) {
+  SeekDuringMove();
+  ExpectExactPosition(20s);
+}
+
+TEST_F(MovingStreamTest, ThePositionIsStaleIfTheOldGroupIsLostWithASeek) {
+  SeekDuringMove();
   SetGroupDown(0, true);
-  SetServingGroup(1);
-  world.RunFor(10s);
-  const Result<Admission> repeated = AdmitForAccount("customer", "order-1");
-  const bool has_second_stream = repeated && repeated->start_time != 90s;
+  ExpectPosition(account_, 90s, /*is_stale=*/true);
+  EXPECT_EQ(SendStreamRequest("GET", "?allow_stale_position=true").value().at("is_stale"), true);
+  const Result<Json> resumed = SendStreamRequest("POST", "/resume");
+  EXPECT_EQ(resumed ? ErrorCode{} : resumed.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(ResumeAtStalePosition(admission_).value().start_time, 90s);
+}
+
+TEST_F(MovingStreamTest, TheViewerSuppliesASeekThatIsLostWithTheOldGroup) {
+  SeekDuringMove();
+  SetGroupDown(0, true);
+  const Json renewal = {{"resume_epoch", ReadTicket(admission_).resume_epoch()}, {"position_s", 20}};
+  ASSERT_TRUE(SendStreamRequest("POST", "/renew", renewal));
+  ExpectExactPosition(20s);
+}
+
+TEST_F(MovingStreamTest, AFinishedMoveDoesNotNeedTheOldGroup) {
+  world.RunFor(3s);
+  SetGroupPaused(0, true);  // The head-ends' views still show it as available.
+  ExpectExactPosition(90s);
+}
+
+// The key "order-1" is first used while group 1 is down, and its stream stops at 90 s.
+class TwoGroupOutageTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    ShardTest::SetUp();
+    RemoveGroup(2);
+    world.RunFor(5s);
+    SetGroupDown(1, true);
+    ReportPosition(AdmitForAccount("customer", "order-1").value(), {.media_time = 90s, .is_closed = true});
+    world.RunFor(6min);  // The owner has stopped repeating the copy.
+  }
+  // Both groups are available for `healthy_duration` between their outages.
+  void SwapOutages(Duration healthy_duration) {
+    SetGroupDown(0, healthy_duration == 0s);
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {  // A paused node would still receive the earlier requests.
+      nodes[1][slot].reset();
+      nodes[1][slot].emplace(world, keys, configs[1], slot);
+    }
+    SetGroupDown(1, false);
+    world.RunFor(healthy_duration);
+    SetGroupDown(0, true);
+    SetServingGroup(1);
+    world.RunFor(10s);
+  }
+  ErrorCode RepeatKey() {
+    const Result<Admission> repeated = AdmitForAccount("customer", "order-1");
+    return repeated ? ErrorCode{} : repeated.error().code;
+  }
+  void ExpectFirstStreamAfterTheOutages() {
+    SetGroupDown(0, false);
+    world.RunFor(10s);
+    EXPECT_EQ(AdmitForAccount("customer", "order-1").value().start_time, 90s);
+    EXPECT_EQ(CountWitnessKeys(), 0);
+  }
+};
+
+TEST_F(TwoGroupOutageTest, AGroupThatMayHaveMissedAKeyRefusesKeys) {
+  SwapOutages(0s);
+  EXPECT_EQ(RepeatKey(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(AdmitForAccount("other"));
+  ExpectFirstStreamAfterTheOutages();
+}
+
+TEST_F(TwoGroupOutageTest, AReturnedGroupGetsTheKeysAndThenTakesNewOnesAlone) {
+  SwapOutages(10s);
+  // As for a resume, the stream's own group may have a later position.
+  EXPECT_EQ(RepeatKey(), ErrorCode::kUnavailable);
+  const Admission other = AdmitForAccount("other", "order-2").value();
+  EXPECT_EQ(AdmitForAccount("other", "order-2").value().stream_id, other.stream_id);
+  ExpectFirstStreamAfterTheOutages();
+}
+
+TEST_F(TwoGroupOutageTest, AnAbandonmentEndsTheRefusalOfKeys) {
+  SwapOutages(0s);
+  RemoveGroup(0);
+  world.RunFor(5s);
+  EXPECT_TRUE(AdmitForAccount("other", "order-2"));
+}
+
+// No running process and no available disk then differs from a history in which the key was never used.
+TEST_F(TwoGroupOutageTest, ExpectedFailureAKeyKeepsItsStreamThroughALossOfEtcdToo) {
+  database = MemoryDatabase();
+  SwapOutages(0s);
+  const bool has_second_stream = RepeatKey() == ErrorCode{};
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_stream), "has_second_stream");
 }
 
-INSTANTIATE_TEST_SUITE_P(HealthyTimes, TwoGroupOutageTest, testing::Values(Duration(0s), Duration(10min)));
+// The title is replaced after the first attempt of a resume, whose response is lost, and whose reservation then ends.
+TEST_F(ShardTest, ARepeatedResumeContinuesInTheVersionThatHasReplacedThatOfItsFirstAttempt) {
+  const ApiRequest request = MakeResumeRequest(WatchAndStop("customer", 90s));
+  ASSERT_TRUE(SendRequest(request));
+  ASSERT_TRUE(world.RunUntil([this] { return CountReservations() == 0; }));
+  *catalog.title.add_versions() = catalog.title.versions(0);
+  catalog.title.mutable_versions(1)->set_version(2);
+  catalog.title.mutable_replicas(1)->set_version(2);
+  catalog.title.set_current_version(2);
+  SetServingGroup(1);
+  const Result<Json> grant = SendRequest(request);
+  ASSERT_TRUE(grant) << grant.error().message;
+  EXPECT_EQ(grant->at("start_s"), 90);
+  EXPECT_EQ(ReadTicket({.ticket = grant->at("ticket")}).title_version(), 2);
+}
 
 TEST_F(ShardTest, PositionsAndRevocationsFollowTheShardsToAnEntirelyNewSetOfGroups) {
   const proto::LinkClaims link = SignLink();

@@ -29,10 +29,13 @@ void AddRevocationIds(const proto::Ticket& ticket, std::map<ShardIndex, proto::A
 
 }  // namespace
 
-StreamRegistry::StreamRegistry(StreamContext context, ShardClient& shards, StreamRouter& router)
-    : context_(context), shards_(shards), router_(router), flush_timer_(context.loop.CreateTimer([this] {
-        tasks_.AddTask(WriteCopies(std::exchange(queued_entries_, {})));
-      })) {}
+StreamRegistry::StreamRegistry(StreamContext context, ShardClient& shards, ShardWitness& witness, StreamRouter& router)
+    : context_(context),
+      shards_(shards),
+      witness_(witness),
+      router_(router),
+      flush_timer_(
+          context.loop.CreateTimer([this] { tasks_.AddTask(WriteCopies(std::exchange(queued_entries_, {}))); })) {}
 
 Task<ShardRead> StreamRegistry::AccessShards(std::map<ShardIndex, proto::AccessShards> requests,
                                              ShardConsistency consistency) {
@@ -71,13 +74,64 @@ Task<StreamRegistry::StreamCopy> StreamRegistry::ReadStream(proto::Ticket ticket
   if (id != StreamId{}) *requests[GetStreamShard(id)].mutable_query() = MakeStreamQuery(ticket);
   const auto read = co_await AccessShards(std::move(requests), consistency);
   if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
-  StreamCopy copy{.completeness = read->CheckConsistency(consistency)};
+  StreamCopy copy{.completeness = read->CheckConsistency(consistency),
+                  .has_all_writes = read->consistency >= kAllWrites};
   copy.revocations.AddRecords(read->records);
   // An idempotency key's stream of an earlier release has a home group in its id.
   for (auto& [found_id, record] : RestoreStreamRecords(read->records)) {
     if (found_id == id || (!GetHomeGroup(id) && !copy.record.has_ticket())) copy.record = std::move(record);
   }
   co_return copy;
+}
+
+Task<ShardRead> StreamRegistry::AccessKeyShard(ShardIndex shard, proto::AccessShards request) {
+  const ClusterView& cluster = context_.cluster;
+  const auto list_holders_except = [&](const HolderList& excluded_groups) {
+    HolderList groups;
+    for (const GroupIndex group : shards_.table()->ListHolders(shard)) {
+      if (!cluster.IsGroupRemoved(group) && std::ranges::count(excluded_groups, group) == 0) groups.push_back(group);
+    }
+    return groups;
+  };
+  // A mark costs a later copy of all records, so the request waits for a holder that is merely slow.
+  const auto is_available = std::bind_front(IsGroupAvailable, std::cref(cluster));
+  ShardConsistency consistency = std::ranges::all_of(list_holders_except({}), is_available) ? kAllWrites : kAvailable;
+  // A mark must follow a write, so that the copy which clears it has the record. It must precede a read, because the
+  // answering group's own mark may have been cleared since an earlier one.
+  for (HolderList marked_groups;; consistency = kAvailable) {
+    auto read = co_await shards_.AccessShard(shard, request, consistency);
+    if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+    const HolderList missing_groups = list_holders_except(read->answering_groups);
+    if (read->consistency >= kAllWrites || missing_groups.empty() || missing_groups == marked_groups) co_return read;
+    const Result<> marked = co_await witness_.MarkLaggingGroups(read->answering_groups, missing_groups);
+    if (!marked) co_return ForwardError(marked);
+    if (!request.records().empty()) co_return read;
+    marked_groups = missing_groups;
+  }
+}
+
+Task<StreamRegistry::StreamCopy> StreamRegistry::ReadKeyStream(proto::Ticket ticket, uint64_t link_id) {
+  auto copy = co_await ReadStream(ticket, link_id, kRevocations);
+  if (!copy || copy->has_all_writes || !shards_.table()->HasTwoMembers()) co_return copy;
+  const StreamId id{ticket.stream_id()};
+  proto::AccessShards request;
+  *request.mutable_query() = MakeStreamQuery(ticket);
+  const auto read = co_await AccessKeyShard(GetStreamShard(id), std::move(request));
+  if (!read) co_return ForwardError(read);
+  if (auto found = RestoreStreamRecords(read->records).extract(id)) copy->record = std::move(found.mapped());
+  // The other group may have resumed the stream since the copy became final.
+  copy->completeness = read->CheckConsistency(kAllWrites);
+  co_return copy;
+}
+
+Task<> StreamRegistry::ConfirmKeyStream(proto::StreamRecord record) {
+  if (!shards_.table()->HasTwoMembers()) co_return {};
+  const ShardIndex shard = GetStreamShard(GetStreamId(record));
+  proto::AccessShards request;
+  *request.add_records() = MakeShardEntry(std::move(record), shard);
+  request.set_durability(proto::AccessShards::SYNCED);
+  const auto written = co_await AccessKeyShard(shard, std::move(request));
+  co_return written ? Result<>() : ForwardError(written);
 }
 
 Task<StreamRegistry::StreamCopy> StreamRegistry::ReadLink(proto::Ticket ticket) {

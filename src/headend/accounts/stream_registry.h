@@ -2,6 +2,7 @@
 
 #include "headend/accounts/revocation_set.h"
 #include "headend/accounts/shard_client.h"
+#include "headend/accounts/shard_witness.h"
 #include "headend/streams/stream_router.h"
 
 namespace stripecast {
@@ -18,6 +19,7 @@ class StreamRegistry {
     proto::StreamRecord record;  // See RestoreStreamRecord. Empty if there is none.
     RevocationSet revocations;
     Result<> completeness;                        // Fails unless the answers have the requested consistency.
+    bool has_all_writes = false;                  // They have kAllWrites, even if less was requested.
     std::optional<StreamRecordMap> link_streams;  // Only from ReadLink. See RestoreStreamRecords.
   };
 
@@ -27,8 +29,8 @@ class StreamRegistry {
     bool may_exceed_limit = false;                  // The account may have more active streams than a max_streams.
   };
 
-  // `shards` and `router` must outlive this object.
-  StreamRegistry(StreamContext context, ShardClient& shards, StreamRouter& router);
+  // The referents must outlive this object.
+  StreamRegistry(StreamContext context, ShardClient& shards, ShardWitness& witness, StreamRouter& router);
 
   // Reads the revocations that may cover `tickets`. Never fails.
   Task<ShardRead> ReadRevocations(const std::vector<proto::Ticket>& tickets);
@@ -37,6 +39,10 @@ class StreamRegistry {
   Task<StreamCopy> ReadStream(proto::Ticket ticket, uint64_t link_id, ShardConsistency consistency);
   // As ReadStream, for a `ticket` with a link and no stream id. The same requests read the link's copies in memory.
   Task<StreamCopy> ReadLink(proto::Ticket ticket);
+  // As ReadStream, for the id of an idempotency key. With two members, it fails rather than miss the key's stream.
+  Task<StreamCopy> ReadKeyStream(proto::Ticket ticket, uint64_t link_id);
+  // Succeeds once no ReadKeyStream can miss `record`, which is registered.
+  Task<> ConfirmKeyStream(proto::StreamRecord record);
   // As ReadStream, for a stream whose account is unknown.
   Task<StreamCopy> FindStream(StreamId id, uint64_t link_id, ShardConsistency consistency);
 
@@ -60,11 +66,14 @@ class StreamRegistry {
  private:
   Task<GroupIndex> ChooseCoordinator(StreamId id, const proto::StreamOperation& operation);
   Task<ShardRead> AccessShards(std::map<ShardIndex, proto::AccessShards> requests, ShardConsistency consistency);
+  // Sends `request` to both of two members. One suffices only if the witness then marks the other as lagging.
+  Task<ShardRead> AccessKeyShard(ShardIndex shard, proto::AccessShards request);
   Task<> WriteCopies(StreamRecordMap entries);
   Task<> RetryReconciliation(proto::StreamRecord copy, proto::StreamRecord revocation);
 
   StreamContext context_;
   ShardClient& shards_;
+  ShardWitness& witness_;
   StreamRouter& router_;
   StreamRecordMap queued_entries_;
   std::unique_ptr<Timer> flush_timer_;

@@ -98,7 +98,14 @@ Task<> StreamCoordinator::ProcessQueue(StreamId id) {
       continue;
     }
     Result<proto::StreamRecord> result = stream ? Result<proto::StreamRecord>() : ForwardError(stream);
+    const proto::Ticket ticket = stream ? stream->record.ticket() : proto::Ticket();
+    const bool was_current = ticket.title_version() != 0 && !IsVersionReplaced(context_.catalog, ticket);
     if (stream) result = co_await ApplyOperation(operation, std::move(*stream));
+    if (!result && was_current && (operation.has_admit() || operation.has_resume()) &&
+        IsReplacedSince(context_.catalog, ticket, result.error())) {
+      queue.insert(std::next(queue.begin()), std::move(queue.front()));
+      continue;
+    }
     if (!result && operation.renew().scope() >= Operation::Renew::REPLICAS &&
         admission_.FindReservation(id) != nullptr) {
       // The viewer keeps its replicas. Another group may have stored a ticket of the failed attempt, so it needs an
@@ -128,7 +135,8 @@ Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& ope
   const auto is_listed = [&] { return FindRendition(context_.catalog, record.ticket()) != nullptr; };
   const auto decide_transition = [&] {
     const Reservation* reservation = admission_.FindReservation(StreamId{operation.stream_id()});
-    return DecideTransition(record, operation, {group_, stream.revocations, reservation, is_listed()});
+    const bool is_replaced = IsVersionReplaced(context_.catalog, record.ticket());
+    return DecideTransition(record, operation, {group_, stream.revocations, reservation, is_listed(), is_replaced});
   };
   Result<Transition> transition = decide_transition();
   // After a loss of etcd, the catalog may lack the rendition of a valid reservation.
@@ -250,12 +258,16 @@ Task<proto::StreamRecord> StreamCoordinator::MoveStream(proto::StreamRecord reco
   moved = co_await WriteRecord(*moved);
   if (!moved || origin.group() != group_) co_return moved;
 
-  // 3. They may have acknowledged a seek or a stop since the read. The shard passes that on.
+  // 3. They may have acknowledged a seek or a stop since the read. The shard passes that on, and with it that no
+  // reader needs this group any longer.
   auto stored = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
   admission_.ReleaseStream(id, origin.resume_epoch());
   if (!stored) co_return stored;
   const bool has_stopped = stored->released_epoch() >= origin.resume_epoch();
-  if (!has_stopped && GetPositionVersion(*stored) <= GetPositionVersion(*moved)) co_return moved;
+  if (stored->viewer().has_move_origin() && !stored->may_be_stale() &&
+      stored->ticket().resume_epoch() == moved->ticket().resume_epoch()) {
+    stored->mutable_viewer()->mutable_move_origin()->set_state(proto::MoveOrigin::ENDED);
+  }
   if (has_stopped) stored->set_released_epoch(std::max(stored->released_epoch(), moved->ticket().resume_epoch()));
   const auto registered = co_await registry_.RegisterStream(*stored);
   if (!registered) co_return ForwardError(registered);

@@ -48,7 +48,7 @@ Task<StreamRegistry::StreamCopy> StreamLocator::ReadCopy(const Operation& operat
   proto::Ticket ticket;
   ticket.set_stream_id(operation.stream_id());
   ticket.set_account(operation.admit().account());
-  return registry_.ReadStream(std::move(ticket), link_id, ShardConsistency::kRevocations);
+  return registry_.ReadKeyStream(std::move(ticket), link_id);
 }
 
 std::unexpected<Error> StreamLocator::ExplainAbsence(const Operation& operation,
@@ -118,10 +118,10 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
                         group_, DescribeStaleReadRemedy(context_.cluster, group_));
   }
   if (!IsKnown(record)) co_return ExplainAbsence(operation, *copy);
-  if (operation.has_admit() || operation.has_resume() || operation.has_look_up()) {
-    const Result<> merged = co_await MergeOriginPosition(context_, record);
-    if (!merged) co_return ForwardError(merged);
-  }
+  Result<> merged;
+  if (operation.has_admit() || operation.has_resume() || operation.has_look_up())
+    merged = co_await MergeOriginPosition(context_, record);
+  if (!merged && !operation.allows_stale_position()) co_return ForwardError(merged);
   if (!is_final && record.ticket().group() == group_ && !IsStreamActive(record)) copier_.ScheduleCopy(id);
 
   // 4. Its group was abandoned. A revocation needs no position.
@@ -144,7 +144,7 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   }
   const bool is_exact =
       IsElsewhere(record) || IsPositionLost(context_.cluster, record) ? is_final : !stored->may_be_stale();
-  record.set_may_be_stale(operation.has_look_up() && !is_exact);
+  record.set_may_be_stale(operation.has_look_up() && (!is_exact || !merged));
   ReleaseIfGroupIsRemoved(context_.cluster, record);
   co_return stream;
 }

@@ -83,9 +83,13 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
                              is_serving);
 }
 
-bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error) {
+bool IsVersionReplaced(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
-  return error.code == ErrorCode::kNotFound && title != nullptr && title->current_version() > ticket.title_version();
+  return title != nullptr && title->current_version() > ticket.title_version();
+}
+
+bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error) {
+  return error.code == ErrorCode::kNotFound && IsVersionReplaced(catalog, ticket);
 }
 
 uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {

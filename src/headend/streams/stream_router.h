@@ -78,6 +78,7 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
 
 // Returns whether `error` of ReserveStream is due to a version of the title that is later than that of `ticket`.
 bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error);
+bool IsVersionReplaced(const CatalogView& catalog, const proto::Ticket& ticket);
 
 // Returns the resume epoch that follows `epoch`. It follows the wall clock where it can, so that it also exceeds the
 // epoch of an earlier write that reached too few nodes to be read.

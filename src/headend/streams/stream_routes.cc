@@ -320,7 +320,11 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
   Operation operation;
   operation.set_allows_stale_position(request.allow_stale_position());
   *operation.mutable_admit() = std::move(admit);
-  co_return co_await registry_.SendOperation(id, std::move(operation));
+  auto record = co_await registry_.SendOperation(id, std::move(operation));
+  if (!record) co_return record;
+  const Result<> confirmed = co_await registry_.ConfirmKeyStream(*record);
+  if (!confirmed) co_return ForwardError(confirmed);
+  co_return record;
 }
 
 Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {

@@ -35,6 +35,7 @@ struct SharedServices {
   PeerMonitor& peers;
   StreamRouter& router;
   ShardClient& shards;
+  ShardWitness& witness;
   StreamRegistry& registry;
   StreamLimiter& limiter;
   StreamRouter::Executor execute;
@@ -51,7 +52,7 @@ struct OwnedGroup {
         evacuator(context, group, admission, services.execute,
                   std::bind_front(&ExperienceCollector::ForgetStream, &experience)),
         mover(context, services.shards, group),
-        balancer(context, services.shards, quorum),
+        balancer(context, services.shards, services.witness, quorum),
         limit_checks(services.limiter.CheckAccountsOfGroup(group)),
         experience(context, group),
         exporter(context, quorum, [this] { return IsIdle(); }) {
@@ -144,7 +145,7 @@ class StreamServiceImpl final : public StreamService {
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
     if (!claim_number) return;
     groups_.try_emplace(index, context_, store_,
-                        SharedServices{peers_, router_, shards_, registry_, limiter_,
+                        SharedServices{peers_, router_, shards_, witness_, registry_, limiter_,
                                        std::bind_front(&StreamServiceImpl::ExecuteOperation, this)},
                         index, *claim_number);
   }
@@ -176,8 +177,9 @@ class StreamServiceImpl final : public StreamService {
   GroupClaims claims_;
   StreamRouter router_;
   ShardClient shards_{context_};
-  StreamRegistry registry_{context_, shards_, router_};
-  AccountDirectory accounts_{context_, shards_, registry_};
+  ShardWitness witness_{context_.loop, store_};
+  StreamRegistry registry_{context_, shards_, witness_, router_};
+  AccountDirectory accounts_{context_, shards_, witness_, registry_};
   StreamLimiter limiter_{context_, shards_, router_, peers_};
   StreamRoutes routes_;
   AccountRoutes account_routes_;

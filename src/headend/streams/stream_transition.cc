@@ -4,6 +4,7 @@
 #include "auth/track_mask.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/admission/reservation_tracker.h"
+#include "headend/streams/move_origin.h"
 
 namespace stripecast {
 namespace {
@@ -106,7 +107,11 @@ class GrantDecision {
     }
 
     is_stopping_ = renew.is_stopping();
-    if (ticket_.group() != owner_.group) AdoptPosition(renew);
+    // The viewer has lost its group before that could redirect it.
+    const bool has_missed_move = MayOriginHaveLaterPosition(record_) && renew.resume_epoch() < ticket_.resume_epoch();
+    if (has_missed_move && (renew.has_position_us() || renew.has_no_reports()))
+      viewer_.mutable_move_origin()->set_state(proto::MoveOrigin::LEFT);
+    if (ticket_.group() != owner_.group || has_missed_move) AdoptPosition(renew);
     ChooseReservation(/*needs_other=*/renew.scope() >= Operation::Renew::REPLICAS);
     // Only an unavailable group leaves an active stream to another one.
     if (!is_restart && ticket_.group() != owner_.group) reservation_action_ = kMove;
@@ -169,7 +174,9 @@ class GrantDecision {
                        FormatStreamId(), token_name);
     }
     ChooseReservation(/*needs_other=*/false);
-    return Grant(Succession::kSameTicket);
+    // A replaced version takes no new reservation, and only a new viewer can play another.
+    const bool needs_other_version = reservation_action_ == kReadmit && owner_.is_version_replaced;
+    return Grant(needs_other_version ? Succession::kNewViewer : Succession::kSameTicket);
   }
 
   // Sets `reservation_action_`, and releases a reservation that the stream may not keep.
@@ -214,6 +221,7 @@ class GrantDecision {
     if (is_move) {
       viewer_.mutable_move_origin()->set_group(ticket_.group());
       viewer_.mutable_move_origin()->set_resume_epoch(ticket_.resume_epoch());
+      if (ticket_.group() != owner_.group) viewer_.mutable_move_origin()->set_state(proto::MoveOrigin::LEFT);
     }
     if (!continues_playback) record_.clear_download_state();
     // The position keeps its version, so that this copy cannot replace a position that was reported after the read.
@@ -223,7 +231,10 @@ class GrantDecision {
     ticket_.clear_connect_delay_ms();
     viewer_.clear_ticket_epoch();
     viewer_.set_is_stopping(is_stopping_);
-    if (is_new_viewer) record_.set_viewer_epoch(ticket_.resume_epoch() + 1);
+    if (is_new_viewer) {
+      record_.set_viewer_epoch(ticket_.resume_epoch() + 1);
+      record_.clear_prefetch_depth();
+    }
     if (reservation_action_ == kReissue && !owner_.is_rendition_listed) reservation_action_ = kReplace;
     if (reservation_action_ == kReissue && is_new_viewer) {
       // The evicted viewer's late reports must lose. A new reservation keeps the version instead: it may be stored in

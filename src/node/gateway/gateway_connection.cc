@@ -184,7 +184,8 @@ void GatewayConnection::StorePosition(uint64_t watch_id, const Watch& watch, con
                                  position.has_estimate() ? position.download_sequence() : 0},
       .is_paused = position.is_paused(),
       .is_closed = position.is_stopped(),
-      .download_state = position.has_finished_download() ? proto::DOWNLOAD_STATE_FINISHED : proto::DOWNLOAD_STATE_NONE};
+      .download_state = position.has_finished_download() ? proto::DOWNLOAD_STATE_FINISHED : proto::DOWNLOAD_STATE_NONE,
+      .prefetch_depth = position.prefetch_depth()};
   delivery_.positions.RecordPlayerReport(watch.ticket, report, std::move(on_durable));
 }
 
@@ -201,6 +202,7 @@ proto::WatchNotice GatewayConnection::MakeNotice(uint64_t watch_id, proto::Watch
     notice.set_position_epoch(version.epoch);
     notice.set_position_generation(version.generation);
     notice.set_is_paused(record->is_paused());
+    notice.set_prefetch_depth(record->prefetch_depth());
   }
   return notice;
 }

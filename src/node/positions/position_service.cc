@@ -259,6 +259,10 @@ class PositionServiceImpl final : public PositionService {
   // `attachment` has an entry.
   void ApplyPlayerReport(Attachment& attachment, PositionReport report) {
     proto::StreamRecord& record = attachment.entry->record;
+    if (report.prefetch_depth > record.prefetch_depth()) {
+      record.set_prefetch_depth(report.prefetch_depth);
+      log_.MarkChanged(attachment.entry);
+    }
     if (report.media_time) {
       // A repeated stop must end the ticket that was issued for it, but no later one.
       const bool is_own_stop = report.is_closed && attachment.resume_epoch == record.ticket().resume_epoch();

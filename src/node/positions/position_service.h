@@ -22,6 +22,7 @@ struct PositionReport {
   bool is_paused = false;                  // By the user; a stall or a seek is no pause.
   bool is_closed = false;                  // The viewer has left, so its reservation ends.
   proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
+  uint32_t prefetch_depth = 0;  // Only of a gateway's player.
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
   // When the playhead was, or would have been, at media time 0. Set by the report with which playback begins or

@@ -21,7 +21,6 @@ from tests.support.hls_client import (
     resume_playback,
 )
 from tests.support.http_requests import send_request
-from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster, Response
 from tests.support.polling import wait_until
 from tests.support.programs import compile_preload_library
@@ -209,15 +208,11 @@ def test_cmcd_gives_a_position_until_the_first_report(start_cluster: StartCluste
     assert look_up_stream(cluster, playback.stream_id)["position_s"] == pytest.approx(2, abs=0.1)
 
 
-@pytest.mark.parametrize(
-    "gateway_index",
-    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue"))],
-    ids=["same_gateway", "other_gateway"],
-)
+@pytest.mark.parametrize("gateway_index", [0, 1], ids=["same_gateway", "other_gateway"])
 def test_cmcd_position_excludes_prefetched_segments(
     start_cluster: StartCluster, make_film: MakeFilm, gateway_index: int
 ) -> None:
-    """Known issue: a gateway that has seen no start or seek of the playback does not know how deep it prefetches."""
+    """A gateway that has seen no start or seek of the playback learns from the nodes how deep it prefetches."""
     cluster = start_cluster(group_size=3, spares=0, gateways=2)
     ingest_film(cluster, make_film(duration_s=40))
     playback = start_playback(cluster, "film")
@@ -227,6 +222,4 @@ def test_cmcd_position_excludes_prefetched_segments(
     # The buffer ends at segment 10, so the playhead is at 15 s.
     playback.fetch_required_file("0/0/15.m4s?CMCD=bl%3D5000")
     position_s = wait_until(lambda: get_position_s(cluster, playback.stream_id), "a position is stored")
-    if position_s > 15:
-        raise KnownIssue(position_s)
     assert position_s == 12

@@ -137,10 +137,10 @@ class GatewayFixture : public ContinuityFixture {
             .media_description = description.SerializeAsString()};
   }
 
-  void SaveRenditions(const std::string& name, int rendition_count, int unit_count) {
+  void SaveRenditions(const std::string& name, int rendition_count, int unit_count, bool replace = false) {
     world_.RunFor(5s);
     std::deque<SyntheticTitle> titles;
-    IngestRequest request{name};
+    IngestRequest request{.name = name, .replace = replace};
     for (int index = 0; index < rendition_count; ++index) {
       const SyntheticTitle& title = titles.emplace_back(CreateRendition(kUnitLength * (10 - index) / 10, unit_count));
       request.renditions.emplace_back([&title] { return title.CreateSource(); });

@@ -97,6 +97,39 @@ TEST_F(GatewayTest, APlaybackThatStartsStraightAfterAPowerLossWithADeadNodeGetsE
     EXPECT_TRUE(FetchSegment(segment % 2 == 0 ? gateway_ : other_gateway_, *claims, segment));
 }
 
+// An unused reservation ends before the gateway's request does, as after a failure of its group.
+class ShortGraceGatewayTest : public GatewayTest {
+ protected:
+  ShortGraceGatewayTest() : GatewayTest(MakeShortGracePlan()) {}
+
+  static ClusterPlan MakeShortGracePlan() {
+    ClusterPlan plan = MakePlan(8);
+    plan.headend.admission.reconnect_grace = 5s;
+    return plan;
+  }
+};
+
+TEST_F(ShortGraceGatewayTest, AStartContinuesInTheNewVersionIfItsTitleIsReplacedAndItsFirstReservationEndsUnused) {
+  std::multiset<std::string>& blocked_names = gateway_.process.host().blocked_destinations;
+  for (SimulatedServer* node : cluster_.ListServers("node")) blocked_names.insert(node->host().name);
+  proto::LinkClaims link;
+  link.set_link_id(1);
+  link.set_title("film");
+  std::optional<Result<uint64_t>> version;
+  gateway_.starter.StartPlayback(link, StreamId{}, {MakeOpenConnection()}, [&](const auto& started) {
+    version = started ? Result<uint64_t>(started->claims.title_version()) : std::unexpected<Error>(started.error());
+  });
+  world_.RunFor(500ms);
+  gateway_.process.SetPaused(true);
+  SaveRenditions("film", 1, 100, /*replace=*/true);
+  world_.RunFor(15s);
+  blocked_names.clear();
+  gateway_.process.SetPaused(false);
+  ASSERT_TRUE(world_.RunUntil([&] { return version.has_value(); }));
+  ASSERT_TRUE(*version) << version->error().message;
+  EXPECT_EQ(**version, 2);
+}
+
 TEST_F(GatewayTest, ARevocationHoldsAtOnceInTheCacheAndWaitsForNoLease) {
   const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
   ASSERT_TRUE(FetchSegment(gateway_, claims, 0));

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "auth/credentials.h"
 #include "client/api/catalog_api.h"
 #include "tests/simulation/system/gateway_fixture.h"
@@ -140,6 +142,41 @@ TEST_F(MoveTest, TheViewersThatAShortfallShedsMove) {
   ExpectProgress();
   world_.RunFor(3s);
   ExpectProgress();
+}
+
+// A known issue: an idle group cannot measure its links, and is tried last only for a minute after it has shed streams.
+TEST_F(MoveTest, ExpectedFailureALastingShortfallAttractsNoNewStreams) {
+  for (int index = 0; index < 60; ++index) StartPlayer(1e7, 3000, 1s * index);
+  PrepareReplicas(cluster_, *backend_, "film", 2);
+  for (SimulatedServer* node : cluster_.ListSlotHolders(origin_)) node->host().link_mbit = 2;
+  world_.RunFor(30s);
+  EXPECT_NE(AdmitStream().value().group.group(), origin_);
+  // Other groups then have the title's remaining viewers.
+  for (Player& player : players_) {
+    if (player.events.move_count == 0) player.process.Kill();
+  }
+  world_.RunFor(90s);
+  const GroupIndex chosen_group = AdmitStream().value().group.group();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(chosen_group, origin_), "chosen_group");
+}
+
+// A known issue: a playback's URL names only the group in which it started.
+TEST_F(MoveTest, ExpectedFailureAColdGatewayFindsAMovedStreamWithoutHeadends) {
+  StartGatewayPlayer();
+  PrepareReplicas(cluster_, *backend_, "film", 2);
+  KillOriginNodes(8);
+  world_.RunFor(10s);
+  ASSERT_NE(LookUpStream(StreamId{claims_.stream_id()}).group(), origin_);
+  gateway_.process.Kill();
+  cluster_.ListServers("headend").front()->Kill();
+  SimulatedGateway cold_gateway(cluster_, "cold-gateway", 1000);
+  const auto fetch_segment = [&] {
+    return world_.Await<Playback::File>([&](auto done) { RequestSegment(cold_gateway, claims_, 0, 0, done); });
+  };
+  const bool is_served = fetch_segment().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  cluster_.ListServers("headend").front()->Start();
+  EXPECT_TRUE(fetch_segment());
 }
 
 TEST_F(MoveTest, AGroupAdmitsNobodyOnceHalfOfItsNodesAreDead) {
