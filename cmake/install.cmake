@@ -9,7 +9,7 @@ install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME stripecast.conf)
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripecast.conf)
 install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME stripecast.conf)
-install(DIRECTORY packaging/config packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
+install(DIRECTORY packaging/config packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(FILES packaging/nginx.conf packaging/cdn-nginx.conf packaging/cdn-varnish.vcl
         DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(DIRECTORY docs/ TYPE DOC)

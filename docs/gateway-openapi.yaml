@@ -35,7 +35,20 @@ paths:
                         name: {type: string}
                         first_version: {type: integer, description: Lower versions were a deleted title of this name.}
                         duration_s: {type: number}
+                        poster_url: {type: [string, "null"], description: Relative to this request.}
         default: &error {$ref: "openapi.yaml#/components/responses/Error"}
+  /links/{token}/poster:
+    parameters:
+      - *token
+      - {name: title, in: query, schema: {type: string}, description: Required if the link is for the whole catalog.}
+      - {name: id, in: query, schema: {type: string}, description: "From `poster_url`. With it, the gateway may answer from its cache."}
+    get:
+      operationId: getPoster
+      summary: Read a title's poster, without a playback
+      security: []
+      responses:
+        "200": {description: "A JPEG, PNG or WebP image."}
+        default: *error
   /links/{token}/playbacks:
     parameters: [*token]
     post:
@@ -91,6 +104,8 @@ paths:
                     description: >-
                       If not 0, the first keyframe is this long before time 0, where a browser drops it and its GOP.
                       Delay the media by this much to show that GOP.
+                  thumbnails_path: {type: [string, "null"], description: "WebVTT with a cue `IMAGE#xywh=X,Y,W,H` for each thumbnail, relative to `url`."}
+                  chapters_path: {type: [string, "null"], description: "WebVTT with a cue for each chapter, relative to `url`."}
                   url: {type: string, description: "The playback's directory, relative to this request."}
                   gateways: {type: array, items: {type: string}, description: The gateway's `failover_urls`.}
         default: *error
@@ -134,6 +149,16 @@ paths:
         "412": {description: "`If-Match` lacks the file's `ETag`."}
         "416": {description: "`Range` starts after the file's end."}
         default: *error
+  /playbacks/{token}/previews/{track}/{file}:
+    parameters:
+      - *token
+      - {name: track, in: path, required: true, schema: {type: string, examples: [9f86d081884c7d65]}}
+      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, thumbnails.vtt, 0.jpg, header.mp4, 0.mp4, chapters.vtt, chapters.json]}}
+    get:
+      operationId: getPreviewFile
+      summary: Read a file of the [thumbnails, I-frames or chapters](thumbnails.md)
+      security: []
+      responses: *file_responses
   /playbacks/{token}/{rendition}/{track}/{file}:
     parameters:
       - *token

@@ -565,6 +565,56 @@ paths:
           description: One page.
           content: {application/json: {schema: {$ref: "#/components/schemas/TitlePage"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/chapters:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      operationId: getTitleChapters
+      summary: Get a title's chapters
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: "The chapters. A title without them gets 404; see thumbnails.md."
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  chapters:
+                    type: array
+                    items: {type: object, properties: {start_s: {type: number}, end_s: {type: number}, title: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/poster:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      operationId: getTitlePoster
+      summary: Get a title's poster
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: "The poster. A title without one gets 404; see thumbnails.md."
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  poster_id: {type: string}
+                  content_type: {enum: [image/jpeg, image/png, image/webp]}
+                  content_base64: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/metadata:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      operationId: getTitleMetadata
+      summary: Get the service's own JSON object for a title, byte for byte
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: "The metadata. A title without any gets 404; see thumbnails.md."
+          content:
+            application/json:
+              schema:
+                type: object
+        default: {$ref: "#/components/responses/Error"}
   /v1/titles/{name}:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     get:
@@ -863,7 +913,7 @@ components:
       type: object
       properties:
         track_id: {type: string, description: The first 16 digits of the `manifest_sha256` in `storage`.}
-        kind: {enum: [video, audio, subtitles, thumbnails]}
+        kind: {enum: [video, audio, subtitles, thumbnails, iframes, chapters, poster, metadata]}
         storage: {oneOf: [{$ref: "#/components/schemas/Rendition"}, {type: "null"}]}
         language: {type: string}
         name: {type: string}
@@ -1117,7 +1167,7 @@ components:
             properties:
               index: {type: integer, description: In the title's `tracks`.}
               track_id: {type: string}
-              kind: {enum: [video, audio, subtitles, thumbnails]}
+              kind: {enum: [video, audio, subtitles, thumbnails, iframes, chapters, poster, metadata]}
               language: {type: string}
               replica_id: {type: string}
               bits_per_second: {type: number}
@@ -1154,7 +1204,8 @@ components:
         headend: {type: string, description: The head-end that answered.}
         time_unix_s: {type: number}
         is_metadata_available: {type: boolean, description: That head-end can read and write etcd.}
-        is_starting: {type: boolean, description: "That head-end has just started, and awaits the nodes' first reports."}
+        is_starting: {type: boolean, description: "That head-end has just started or woken from a pause, and awaits the nodes' reports."}
+        recent_unavailable_count: {type: integer, description: "The starts and resumes of the last minute that failed because a group or the catalog was unavailable."}
         spare_count: {type: integer}
         damaged_title_count: {type: integer, description: "The titles that `GET /v1/titles?damaged=true` lists."}
         damaged_titles: {type: array, items: {type: string}, description: The names of the first 100 of them.}
@@ -1209,7 +1260,7 @@ components:
               group_count: {type: integer}
         events:
           type: array
-          description: The last 200, oldest first. They are kept in memory; the logs have all of them.
+          description: The last 200, oldest first. The head-ends keep them in memory for each other; the logs have all of them.
           items:
             type: object
             properties: {time_unix_s: {type: number}, type: {type: string}, message: {type: string}}
@@ -1280,6 +1331,7 @@ components:
         has_stale_address: {type: boolean, description: Clients are not yet given the new address of a node.}
         is_admitting: {type: boolean}
         admitted_viewers: {type: integer}
+        idle_viewers: {type: integer, description: "Those of them that are paused, or have left and still hold a reservation."}
         capacity_viewers: {type: integer, description: An estimate at the current mix of titles; 0 if unavailable or draining.}
         stalled_viewers: *stalled_viewers
         recent_stall_count: *recent_count

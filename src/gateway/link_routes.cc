@@ -1,8 +1,11 @@
 #include "auth/signed_url.h"
 #include "client/api/catalog_api.h"
 #include "gateway/playback/segment_index.h"
+#include "gateway/poster_cache.h"
 #include "gateway/routes.h"
 #include "media/timeline/segment_timing.h"
+#include "packaging/previews.h"
+#include "protocol/auxiliary_kinds.h"
 #include "protocol/json_fields.h"
 #include "protocol/title_name.h"
 
@@ -24,9 +27,17 @@ std::string SignPlayback(const KeyRing& keys, const StartedPlayback& playback) {
   return SignClaims(keys, claims);
 }
 
+Json FormatPreviewPath(const std::optional<PreviewTrack>& track, std::string_view file_name) {
+  return track ? Json(track->GetDirectory().append(file_name)) : Json();
+}
+
 Json DescribeTitle(const proto::TitleInfo& title) {
+  const std::string poster_id = FormatPosterId(title);
   return {{"name", title.name()},
           {"first_version", title.first_version()},
+          {"poster_url", poster_id.empty()
+                             ? Json()
+                             : Json(fmt::format("poster?title={}&id={}", EncodeUrlComponent(title.name()), poster_id))},
           {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
 }
 
@@ -57,6 +68,20 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
   StreamApi(shard.playbacks.headend()).CheckLink(link, [&shard, call, link](const Result<>& checked) {
     if (!checked) return call.Fail(ForwardError(checked));
     SendTitles(shard, call, link);
+  });
+}
+
+void SendPoster(const std::shared_ptr<PosterCache>& cache, Shard& shard, const PlayerCall& call,
+                const proto::LinkClaims& link) {
+  const std::string title = call.GetParameter("title").empty() ? link.title() : call.GetParameter("title");
+  if (!link.title().empty() && NormalizeTitleName(title) != NormalizeTitleName(link.title()))
+    return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
+  StreamApi(shard.playbacks.headend()).CheckLink(link, [cache, &shard, call, title](const Result<>& checked) {
+    if (!checked) return call.Fail(ForwardError(checked));
+    cache->FetchPoster(shard.playbacks.headend(), title, call.GetParameter("id"),
+                       call.ContinueWith([cache, &shard, call](const Poster& poster) {
+                         call.ReplyFile(poster.content_type, {poster.content}, poster.checksum, shard.gzip_cache);
+                       }));
   });
 }
 
@@ -91,6 +116,8 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"long_gops", long_gops},
+                    {"thumbnails_path", FormatPreviewPath(started.files.presentation().tiles, kThumbnailCuesFileName)},
+                    {"chapters_path", FormatPreviewPath(started.files.presentation().chapters, kChapterCuesFileName)},
                     {"hidden_start_s", HasHiddenStart(started.files.presentation()) ? ToSeconds(kVideoPreRoll) : 0},
                     {"url", FormatPlaybackUrl(SignPlayback(shard.keys, started))},
                     {"gateways", shard.failover_urls}});
@@ -135,6 +162,7 @@ void AddLinkRoutes(HttpServer& server, RouteContext context) {
     AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), authorize_call);
   };
   add_route("GET", "titles", ListTitles);
+  add_route("GET", "poster", std::bind_front(SendPoster, std::make_shared<PosterCache>()));
   add_route("POST", "playbacks", StartPlayback);
   add_route("GET", kHlsFileName, std::bind_front(StartPlaybackWithManifest, kHlsFileName));
   add_route("GET", kDashFileName, std::bind_front(StartPlaybackWithManifest, kDashFileName));

@@ -3,6 +3,7 @@ stripecast_add_library(placement_policy DIRECTORIES placement/policy DEPENDS str
 stripecast_add_library(headend_catalog DIRECTORIES catalog placement recovery
                        DEPENDS stripecast_placement_policy stripecast_headend_cluster absl::btree ICU::i18n
                        TEST_DEPENDS stripecast_simulation)
+target_link_libraries(stripecast_headend_catalog PRIVATE stripecast_media)  # For the messages of media descriptions.
 find_package(ICU REQUIRED COMPONENTS uc)
 stripecast_add_library(headend_streams DIRECTORIES accounts admission streams
                        DEPENDS stripecast_headend_catalog ICU::uc

@@ -55,6 +55,7 @@ struct IngestResult {
   bool was_already_saved = false;  // The name existed with the same sources, so nothing was written.
   std::vector<std::string> warnings;
   bool has_saved_manifest = false;  // The title has kept an earlier manifest, whose subtitles may be others.
+  std::vector<proto::TrackInfo::Kind> previous_auxiliary_kinds;  // Of the version that the ingest was to replace.
 };
 
 enum class ExportScope : uint8_t {
@@ -90,7 +91,8 @@ struct AddedFile {
 struct AddTracksRequest {
   std::string name;
   std::vector<AddedFile> files;
-  ProgressObserver on_progress;  // Optional.
+  ProgressObserver on_progress;   // Optional.
+  uint64_t expected_version = 0;  // Unless it is 0, the request fails for any other version of the title.
 };
 
 struct ConvertRequest {

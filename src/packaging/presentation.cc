@@ -15,6 +15,10 @@ std::optional<TrackLocation> LocateVersionTrack(const Presentation& presentation
   return presentation.FindVersionTrack(index).and_then(std::bind_front(&Presentation::FindTrack, &presentation));
 }
 
+bool IsValidLayout(const proto::ImageTiles& tiles) {
+  return tiles.column_count() > 0 && tiles.row_count() > 0 && tiles.image_duration_us() > 0;
+}
+
 // Returns what other encodes of an audio track share.
 std::string GetAudioKey(const proto::MediaTrack& track) {
   return fmt::format("{} {} {} {} {}", track.codec_name(), track.channel_count(), track.label().language(),
@@ -79,8 +83,12 @@ Result<Presentation> Presentation::FromTracks(std::vector<StoredTrack> tracks, c
   for (StoredTrack& track : tracks) {
     proto::MediaDescription description;
     if (description.ParseFromString(track.media_description) && description.tracks().empty()) {
-      if (description.subtitles().empty()) continue;  // A kind of track that no playlist lists.
-      presentation.stored_subtitles.push_back({track.track_id, description.subtitles(0), track.length});
+      if (!description.subtitles().empty())
+        presentation.stored_subtitles.push_back({track.track_id, description.subtitles(0), track.length});
+      const PreviewTrack preview{track.track_id, std::move(track.timeline), description, track.max_unit_length};
+      if (IsValidLayout(description.image_tiles())) presentation.tiles = preview;
+      if (description.iframes().interval_us() > 0) presentation.iframes = preview;
+      if (description.has_chapter_list()) presentation.chapters = preview;
       continue;
     }
     auto rendition = Rendition::Create(std::move(track.timeline), track.media_description, track.track_id);

@@ -25,6 +25,20 @@ struct StoredTrack {
   Timeline timeline;
   std::string media_description;
   uint64_t length = 0;  // Of all units.
+  uint32_t max_unit_length = 0;
+};
+
+// A stored track with thumbnails, I-frames or chapters.
+struct PreviewTrack {
+  // Returns a path from the playback's directory, with a trailing slash.
+  [[nodiscard]] std::string GetDirectory() const {
+    return "previews/" + FormatTrackName(StoredTrackName{track_id}) + "/";
+  }
+
+  uint64_t track_id = 0;
+  Timeline timeline;
+  proto::MediaDescription description;
+  uint32_t max_unit_length = 0;
 };
 
 // A stored track whose one unit is the serialized SubtitleTrack.
@@ -79,6 +93,9 @@ struct Presentation {
   // The indexes in `version_track_ids` of each export. They are those of the latest revision, not of the playback's.
   std::vector<std::vector<uint32_t>> exports;
   std::vector<StoredSubtitles> stored_subtitles;
+  std::optional<PreviewTrack> tiles;
+  std::optional<PreviewTrack> iframes;
+  std::optional<PreviewTrack> chapters;
 };
 
 }  // namespace stripecast

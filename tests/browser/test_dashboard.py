@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -92,6 +93,8 @@ def test_shows_stalled_viewers_an_unavailable_group_and_its_blocked_rebuild(
     capacities = [group["capacity_viewers"] for group in cluster.get_status()["groups"]]
     assert capacities[0] > 0 == capacities[1]
     assert cluster.request("POST", "/v1/streams", {"title": titles_by_group[1]}).status == 503
+    assert cluster.get_status()["recent_unavailable_count"] >= 1
+    wait_for_text(browser, "#banner", "in the last minute (unavailable group)")
 
     cluster.run("nodes", "replace", names[0], "--force")
     wait_for_text(browser, ".rebuild.critical", "is blocked")
@@ -171,13 +174,14 @@ def test_shows_full_disks_and_keeps_scrolling_and_selection(
     monkeypatch.setenv("LD_PRELOAD", compile_preload_library("full_disk.cc", tmp_path))
     browser.set_window_size(500, 600)
     open_dashboard(browser, start_cluster())
-    browser.execute_script(
-        "scrollTo(0, 200); document.querySelector('.group').scrollLeft = 100;"
-        "getSelection().selectAllChildren(document.querySelector('.slot .name'))"
-    )
-    view_script = "return [document.querySelector('.group').scrollLeft, getSelection().toString(), scrollY >= 200]"
+    browser.execute_script("scrollTo(0, 200); getSelection().selectAllChildren(document.querySelector('.slot .name'))")
+    view_script = "return [getSelection().toString(), scrollY >= 200]"
     expected_view = browser.execute_script(view_script)
-    assert expected_view[0] == 100 and expected_view[1].startswith("node-") and expected_view[2]
+    assert expected_view[0].startswith("node-") and expected_view[1]
+    assert browser.execute_script(
+        "return [...document.querySelectorAll('.slot')]"
+        ".every((slot) => slot.getBoundingClientRect().right <= innerWidth)"
+    )
     (tmp_path / "full").touch()
     wait_for_text(browser, "#banner.warning", "and 8 more are short of disk space")
     assert browser.execute_script(view_script) == expected_view
@@ -215,3 +219,43 @@ def test_states_are_marked_as_outdated_without_etcd(start_cluster: StartCluster,
     cluster.kill_all("metadata")
     wait_for_text(browser, "#banner.critical strong", "may be outdated")
     wait_for_text(browser, "main.stale", "node-0")
+
+
+def test_viewer_that_has_not_connected_is_idle(
+    start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, settings={"headend.admission.reconnect_grace_s": 300})
+    ingest_film(cluster, make_film())
+    assert Backend(cluster).admit(title="film").status == 200
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "#metrics", "Viewers0and 1 idle")
+
+
+def test_woken_headend_reports_no_outage(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(group_size=3)
+    token, pid = cluster.issue_token("admin"), cluster.get_status()["headends"][0]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(3)  # The fault: every report times out.
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    status = fetch_first_answer(cluster, "/v1/status", token)
+    assert status["is_starting"] or all(node["state"] != "down" for node in status["nodes"])
+    wait_until(lambda: not cluster.get_status()["is_starting"], "the head-end has the reports")
+
+
+def test_events_survive_the_restart_of_their_headend(start_cluster: StartCluster) -> None:
+    def list_replacements(url: str) -> list[str]:
+        events = fetch_first_answer(cluster, f"{url}/v1/status", token)["events"]
+        return [event["message"] for event in events if event["type"] == "spare_assigned"]
+
+    cluster = start_cluster(group_size=3, headends=2, settings={"headend.spare_delay_s": 600})
+    token = cluster.issue_token("admin")
+    cluster.run("nodes", "replace", cluster.kill_node(0, 0)["name"], "--force")
+    wait_until(lambda: all(map(list_replacements, cluster.headend_urls)), "both head-ends list the replacement")
+    for headend in cluster.get_status()["headends"]:
+        os.kill(headend["pid"], signal.SIGKILL)
+        wait_until(lambda: not all(map(is_listening, cluster.headend_urls)), "the head-end has ended")
+        cluster.up()
+        wait_until(lambda: all(map(list_replacements, cluster.headend_urls)), "both list the replacement again")
+    assert [len(list_replacements(url)) for url in cluster.headend_urls] == [1, 1]

@@ -28,6 +28,7 @@ export function formatPercent(share: number): string {
 }
 
 export function formatRate(mbit: number): string {
+  if (mbit > 0 && mbit < 10) return `${mbit.toFixed(1)} Mbit/s`;
   return mbit >= 1000 ? `${(mbit / 1000).toFixed(1)} Gbit/s` : `${Math.round(mbit)} Mbit/s`;
 }
 
@@ -43,6 +44,10 @@ export function formatDuration(seconds: number): string {
 
 export function formatSlack(seconds: number | null): string {
   return seconds === null ? "–" : `${seconds.toFixed(1)} s`;
+}
+
+export function formatDate(unixSeconds: number): string {
+  return new Date(1000 * unixSeconds).toLocaleDateString("en-GB", { day: "numeric", month: "short", year: "numeric" });
 }
 
 export function formatTime(unixSeconds: number): string {

@@ -1,4 +1,4 @@
-// One panel for each group: its slots, its reconstruction chain and its rebuilds.
+// A panel for each group, with its slots, reconstruction chain and rebuilds. In a large cluster, most are small cards.
 
 import {
   createElement,
@@ -11,8 +11,21 @@ import {
   formatSlack,
 } from "./elements.js";
 import { compareSeverities, getGroupSeverity, getNodeSeverity } from "./health.js";
-import { type ClusterStatus, findMinSlack, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
+import { renderCells } from "./machines_view.js";
+import {
+  type ClusterStatus,
+  describeNode,
+  findMinSlack,
+  groupBy,
+  type GroupStatus,
+  type NodeStatus,
+  sumBy,
+} from "./status.js";
 import { setKey } from "./update_dom.js";
+
+const MAX_PANEL_COUNT = 6;
+/** With more groups than MAX_PANEL_COUNT, this many faulty ones get a panel. */
+const FAULTY_PANEL_COUNT = 2;
 
 function renderSlot(node: NodeStatus): HTMLElement {
   const detail =
@@ -28,7 +41,7 @@ function renderSlot(node: NodeStatus): HTMLElement {
     createElement("span", "muted", detail),
   );
   slot.title = [
-    `${node.name}: slot ${node.slot}, failure domain ${node.failure_domain}`,
+    `${describeNode(node)}: slot ${node.slot}, failure domain ${node.failure_domain}`,
     `Link load ${formatPercent(node.link_load)}, least slack ${formatSlack(node.min_slack_s)}`,
     `${formatBytes(node.stored_bytes)} stored, ${formatBytes(node.free_bytes)} free`,
   ].join("\n");
@@ -103,15 +116,47 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
   );
 }
 
-/** Unavailable groups come first, and then the others by severity. */
-export function renderGroups({ groups, nodes }: ClusterStatus): HTMLElement[] {
-  const findNodes = (group: GroupStatus): NodeStatus[] => nodes.filter((node) => node.group === group.group);
+function renderCard(group: GroupStatus, nodes: NodeStatus[], isSelected: boolean): HTMLElement {
+  const load = group.capacity_viewers && group.admitted_viewers / group.capacity_viewers;
+  const heading = createElement(
+    "div",
+    "card-heading",
+    createElement("span", "name", `Group ${group.group}`),
+    createElement("span", "muted", group.redundancy === "full" ? formatPercent(load) : group.redundancy),
+  );
+  const card = createElement("button", `card ${getGroupSeverity(group, nodes)}`, heading, renderCells(nodes));
+  card.append(createMeter(load));
+  card.title = describeViewers(group);
+  card.setAttribute("aria-pressed", String(isSelected));
+  return card;
+}
+
+/** Unavailable groups come first, and then the others by severity. `selectedGroup` always has a panel. */
+export function renderGroups(
+  { groups, nodes }: ClusterStatus,
+  selectedGroup: number | null,
+): { panels: HTMLElement[]; cards: HTMLElement[] } {
+  const nodesByGroup = groupBy(nodes, (node) => node.group);
   const isUnavailable = (group: GroupStatus): number => Number(group.redundancy === "unavailable");
-  return [...groups]
+  const entries = groups
+    .map((group) => {
+      const members = nodesByGroup.get(group.group) ?? [];
+      return { group, members, severity: getGroupSeverity(group, members), isSelected: group.group === selectedGroup };
+    })
     .sort(
       (first, second) =>
-        isUnavailable(second) - isUnavailable(first) ||
-        compareSeverities(getGroupSeverity(first, nodes), getGroupSeverity(second, nodes)),
-    )
-    .map((group) => setKey(String(group.group), renderGroup(group, findNodes(group))));
+        isUnavailable(second.group) - isUnavailable(first.group) || compareSeverities(first.severity, second.severity),
+    );
+  const isLarge = groups.length > MAX_PANEL_COUNT;
+  return {
+    panels: entries
+      .filter(
+        ({ severity, isSelected }, index) =>
+          !isLarge || isSelected || (severity !== "ok" && index < FAULTY_PANEL_COUNT),
+      )
+      .map(({ group, members }) => setKey(String(group.group), renderGroup(group, members))),
+    cards: (isLarge ? entries : []).map(({ group, members, isSelected }) =>
+      setKey(String(group.group), renderCard(group, members, isSelected)),
+    ),
+  };
 }

@@ -6,6 +6,8 @@ import {
   type ClusterStatus,
   countRefusals,
   countStalls,
+  describeNode,
+  groupBy,
   type GroupStatus,
   type NodeStatus,
   sumBy,
@@ -21,6 +23,7 @@ export type Severity = (typeof SEVERITIES)[number];
 export interface Problem {
   severity: Severity;
   message: string;
+  remedy?: string;
 }
 
 const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
@@ -104,22 +107,35 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
   // Other head-ends may still reach etcd, and change slots and owners without this one's knowledge.
   const etcdMessage = "etcd is unavailable to this head-end, so the states below may be outdated";
   if (!status.is_metadata_available) problems.unshift({ severity: "critical", message: etcdMessage });
-  const addProblem = (severity: Severity, names: string[], description: string): void => {
+  const addProblem = (severity: Severity, names: string[], description: string, remedy?: string): void => {
     const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ");
     if (names.length > 0)
-      problems.push({ severity, message: `${subject} ${names.length > 1 ? "are" : "is"} ${description}` });
+      problems.push({ severity, message: `${subject} ${names.length > 1 ? "are" : "is"} ${description}`, remedy });
   };
+  const nodesByMachine = groupBy(status.nodes, (node) => node.machine);
+  // Such a machine is named instead of its nodes.
+  const downMachines = new Set(
+    status.machines.filter((machine) => machine.state === "down" && machine.node_count > 1).map(({ name }) => name),
+  );
+  const findMachines = (severity: Severity): string[] =>
+    [...downMachines].flatMap((name) => {
+      const members = nodesByMachine.get(name) ?? [];
+      if (members.some((node) => getNodeSeverity(node) === "critical") !== (severity === "critical")) return [];
+      const isInMaintenance = severity === "warning" && members.some((node) => node.maintenance_remaining_s !== null);
+      return [`machine ${name} (${isInMaintenance ? "in maintenance" : `${members.length} disks`})`];
+    });
   const findGroups = (matches: (group: GroupStatus) => boolean): string[] =>
     status.groups.filter(matches).map((group) => `group ${group.group}`);
   const findNodes = (state: string, severity: Severity): string[] =>
     status.nodes
-      .filter((node) => node.state === state && getNodeSeverity(node) === severity)
-      .map((node) => node.name + (node.maintenance_remaining_s === null ? "" : " (in maintenance)"));
+      .filter((node) => node.state === state && getNodeSeverity(node) === severity && !downMachines.has(node.machine))
+      .map((node) => describeNode(node) + (node.maintenance_remaining_s === null ? "" : " (in maintenance)"));
 
   addProblem(
     "critical",
     findGroups((group) => group.redundancy === "unavailable"),
     "unavailable: several slots are faulty",
+    "start the nodes of its faulty slots",
   );
   addProblem(
     "critical",
@@ -132,9 +148,10 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
   const downGateways = status.gateways.filter((gateway) => gateway.state === "down").map((gateway) => gateway.name);
   addProblem(downGateways.length === status.gateways.length ? "critical" : "warning", downGateways, "down");
   for (const severity of ["critical", "warning"] as const) {
-    addProblem(severity, findNodes("down", severity), "down");
-    addProblem(severity, findNodes("suspected", severity), "unresponsive");
-    addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk");
+    addProblem(severity, findMachines(severity), "down", "check its power and network, and start it");
+    addProblem(severity, findNodes("down", severity), "down", "start the node, or run `stripecast nodes replace`");
+    addProblem(severity, findNodes("suspected", severity), "unresponsive", "check the node's log, disk and link");
+    addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk", "replace the disk");
     addProblem(
       severity,
       findGroups((group) => isDegraded(group, 0) && getGroupSeverity(group, status.nodes) === severity),
@@ -162,11 +179,13 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
     "warning",
     findGroups((group) => !group.has_spare),
     "without a free spare",
+    "add a node on a machine that has no slot of that group",
   );
   addProblem(
     "warning",
-    status.nodes.filter(isDiskFull).map((node) => node.name),
+    status.nodes.filter(isDiskFull).map(describeNode),
     "short of disk space",
+    "delete titles, or add a group and run `stripecast groups rebalance`",
   );
   if (status.groups.length + status.unrestored_groups.length === 0)
     problems.push({ severity: "warning", message: "no group is formed; run `stripecast groups add`" });

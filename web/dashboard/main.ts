@@ -3,9 +3,11 @@
 import { createElement, formatCount, formatTime, getElement } from "./elements.js";
 import { renderGroups } from "./groups_view.js";
 import { findProblems, type Severity } from "./health.js";
+import { renderMachines } from "./machines_view.js";
 import { renderMetrics } from "./metrics_view.js";
 import { renderEvents, renderServers } from "./sidebar_view.js";
 import type { CatalogSummary, ClusterStatus } from "./status.js";
+import { mergeWithHistory } from "./status_history.js";
 import { updateChildren } from "./update_dom.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -14,6 +16,22 @@ const REQUEST_TIMEOUT_MS = 3000;
 
 /** The result of the latest request. */
 let catalog: CatalogSummary | Error = new Error("it has not been read yet");
+let shownStatus: ClusterStatus | null = null;
+let selectedGroup: number | null = null;
+
+/** The head-end has answered, with an error. */
+class AnswerError extends Error {}
+
+function showCards(selector: string, cards: HTMLElement[]): void {
+  getElement(selector).hidden = cards.length === 0;
+  updateChildren(getElement(`${selector} .cards`), cards);
+}
+
+function showGroups(status: ClusterStatus): void {
+  const { panels, cards } = renderGroups(status, selectedGroup);
+  updateChildren(getElement("#groups"), panels);
+  showCards("#group-cards", cards);
+}
 
 function showBanner(severity: Severity, headline: string, detail: string): void {
   const banner = getElement("#banner");
@@ -22,19 +40,21 @@ function showBanner(severity: Severity, headline: string, detail: string): void 
   document.title = severity === "ok" ? "Stripecast" : `⚠ ${headline} · Stripecast`;
 }
 
-function showStatus(status: ClusterStatus): void {
-  if (status.is_starting)
-    return showBanner("warning", "This head-end is starting", "it is waiting for the nodes' reports");
+function showStatus(answer: ClusterStatus): void {
+  if (answer.is_starting)
+    return showBanner("warning", "This head-end has just started or woken", "it is waiting for the nodes' reports");
+  const status = (shownStatus = mergeWithHistory(answer));
   const problems = findProblems(status, catalog);
   const [headline, ...details] = problems.map((problem) => problem.message);
   if (problems.length > 0) {
-    showBanner(problems[0].severity, headline, details.join(" · "));
+    showBanner(problems[0].severity, headline, [problems[0].remedy ?? [], details].flat().join(" · "));
   } else {
     showBanner("ok", `All ${formatCount(status.nodes.length)} nodes are healthy`, "every group can lose a node");
   }
   getElement("#source").textContent = `from ${status.headend} at ${formatTime(status.time_unix_s)}`;
   updateChildren(getElement("#metrics"), renderMetrics(status));
-  updateChildren(getElement("#groups"), renderGroups(status));
+  showGroups(status);
+  showCards("#machines", renderMachines(status));
   updateChildren(getElement("#servers"), renderServers(status));
   updateChildren(getElement("#events"), renderEvents(status));
 }
@@ -58,7 +78,7 @@ async function fetchJson<T>(path: string): Promise<T | null> {
   if (response.ok) return (await response.json()) as T;
   if (response.status !== 401 && response.status !== 403) {
     const body = (await response.json().catch(() => ({}))) as { error?: { message: string } };
-    throw new Error(body.error?.message ?? `HTTP status ${response.status}`);
+    throw new AnswerError(body.error?.message ?? `HTTP status ${response.status}`);
   }
   sessionStorage.removeItem("token");
   showBanner("warning", "The token was rejected", "it needs the admin role and a current key");
@@ -74,7 +94,9 @@ async function pollStatus(): Promise<void> {
     content.hidden = status === null;
     content.classList.toggle("stale", status !== null && (status.is_starting || !status.is_metadata_available));
   } catch (error) {
-    showBanner("critical", "This head-end does not answer", `the figures below are stale (${String(error)})`);
+    if (error instanceof AnswerError)
+      showBanner("critical", `This head-end has no status: ${error.message}`, "the figures below are stale");
+    else showBanner("critical", "This head-end does not answer", `the figures below are stale (${String(error)})`);
     content.classList.add("stale");
   }
   setTimeout(() => void pollStatus(), POLL_INTERVAL_MS);
@@ -88,5 +110,12 @@ async function pollCatalog(): Promise<void> {
 getElement("#login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement<HTMLInputElement>("#token").value.trim());
+});
+getElement("#group-cards").addEventListener("click", ({ target }) => {
+  const key = (target as Element).closest<HTMLElement>(".card")?.dataset.key;
+  if (key === undefined || !shownStatus) return;
+  selectedGroup = selectedGroup === Number(key) ? null : Number(key);
+  showGroups(shownStatus);
+  document.querySelector(`#groups > [data-key="${selectedGroup}"]`)?.scrollIntoView({ block: "nearest" });
 });
 void pollCatalog().then(pollStatus);

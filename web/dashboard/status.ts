@@ -5,7 +5,11 @@ export interface NodeStatus {
   group: number | null;
   slot: number | null;
   state: "active" | "rebuilding" | "suspected" | "disk_failed" | "down" | "spare" | "replaced" | "orphaned";
+  /** The node's own name if its configuration names no machine. */
+  machine: string;
+  disk: string | null;
   failure_domain: string;
+  link_mbit: number;
   egress_mbit: number;
   link_load: number;
   reconstructions_per_second: number;
@@ -47,8 +51,24 @@ export interface GroupStatus extends StallCounts {
   has_spare: boolean;
   is_admitting: boolean;
   admitted_viewers: number;
+  /** The admitted viewers that are paused or have left. */
+  idle_viewers: number;
   capacity_viewers: number;
   recent_refusals?: Record<string, number>;
+}
+
+export interface MachineStatus {
+  name: string;
+  state: "up" | "degraded" | "down";
+  node_count: number;
+  link_mbit: number;
+  maintenance_remaining_s: number | null;
+}
+
+export interface ClusterEvent {
+  time_unix_s: number;
+  type: string;
+  message: string;
 }
 
 export interface ClusterStatus {
@@ -57,16 +77,32 @@ export interface ClusterStatus {
   is_metadata_available: boolean;
   is_starting: boolean;
   gateways: GatewayStatus[];
+  recent_unavailable_count: number;
+  machines: MachineStatus[];
   nodes: NodeStatus[];
   groups: GroupStatus[];
   /** Groups that exist, but that `groups` lacks since a loss of etcd. */
   unrestored_groups: number[];
   headends: { name: string; state: "up" | "down"; group_count: number }[];
-  events: { time_unix_s: number; type: string; message: string }[];
+  events: ClusterEvent[];
 }
 
 export function sumBy<T>(items: T[], getValue: (item: T) => number): number {
   return items.reduce((sum, item) => sum + getValue(item), 0);
+}
+
+export function groupBy<T, Key>(items: T[], getKey: (item: T) => Key): Map<Key, T[]> {
+  const groups = new Map<Key, T[]>();
+  for (const item of items) {
+    const key = getKey(item);
+    if (!groups.get(key)?.push(item)) groups.set(key, [item]);
+  }
+  return groups;
+}
+
+/** Adds the machine and the disk, unless the node's name consists of them. */
+export function describeNode({ name, machine, disk }: NodeStatus): string {
+  return disk === null || name === `${machine}-${disk}` ? name : `${name} (${machine}, ${disk})`;
 }
 
 export function findMinSlack(nodes: NodeStatus[]): number | null {
@@ -83,12 +119,14 @@ export function countStalls({ groups, gateways }: ClusterStatus): StallCounts {
 }
 
 /** Returns the refusals of the last minute, and the resources that were short. */
-export function countRefusals({ groups, gateways }: ClusterStatus): { count: number; resources: string[] } {
+export function countRefusals(status: ClusterStatus): { count: number; resources: string[] } {
+  const { groups, gateways } = status;
   const refusals = [
     ...groups
       .flatMap((group) => Object.entries(group.recent_refusals ?? {}))
       .map(([resource, count]) => ({ resource, count })),
     ...gateways.map((gateway) => ({ resource: "gateway_link", count: gateway.recent_refusal_count })),
+    { resource: "unavailable group", count: status.recent_unavailable_count },
   ].filter(({ count }) => count > 0);
   return {
     count: sumBy(refusals, ({ count }) => count),

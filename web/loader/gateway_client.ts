@@ -15,6 +15,9 @@ export interface PlaybackInfo {
   duration_s: number;
   long_gops: { start_s: number; end_s: number }[];
   hidden_start_s: number;
+  /** WebVTT files, relative to `url`. Each is null if the title has none. */
+  thumbnails_path: string | null;
+  chapters_path: string | null;
   url: string;
   gateways: string[];
 }

@@ -11,6 +11,7 @@ export interface Title {
   /** Lower versions belong to a deleted title of the same name. */
   first_version: number;
   duration_s: number;
+  poster_url: string | null;
 }
 
 export interface TitlePage {
@@ -33,6 +34,10 @@ export function hasStatus(error: unknown, ...statuses: number[]): boolean {
 }
 
 const linkUrl = new URL(`../links/${encodeURIComponent(location.hash.slice(1))}/`, location.href);
+
+export function resolveLinkUrl(relativeUrl: string): string {
+  return new URL(relativeUrl, linkUrl).href;
+}
 
 export async function listTitles(search: string, after: string): Promise<TitlePage> {
   const query = `order=natural&search=${encodeURIComponent(search)}&after=${encodeURIComponent(after)}`;

@@ -1,5 +1,5 @@
-import type { Title, TitlePage } from "./api.js";
-import { getElement } from "./dom.js";
+import { resolveLinkUrl, type Title, type TitlePage } from "./api.js";
+import { formatTime, getElement } from "./dom.js";
 import type { WatchHistory } from "./history.js";
 
 /** Covers the pause between two keys, so that typing a word sends one request. */
@@ -9,12 +9,6 @@ const DURATION_TOLERANCE_SECONDS = 0.2;
 
 /** Resolves to the page that follows `after` among the titles whose names have the words of `search`. */
 export type PageFetcher = (search: string, after: string, signal: AbortSignal) => Promise<TitlePage>;
-
-function formatTime(seconds: number): string {
-  const [hours, minutes, remainder] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
-  const parts = hours > 0 ? [hours, minutes, remainder] : [minutes, remainder];
-  return parts.map((part, index) => String(part).padStart(index === 0 ? 1 : 2, "0")).join(":");
-}
 
 /** Lists the titles that match the filter, each with the viewer's progress. Pages are fetched as the viewer scrolls. */
 export class CatalogView {
@@ -128,6 +122,11 @@ export class CatalogView {
 
     const button = document.createElement("button");
     button.append(name, caption, progress);
+    if (title.poster_url) {
+      const poster = Object.assign(document.createElement("img"), { alt: "", loading: "lazy" });
+      poster.src = resolveLinkUrl(title.poster_url);
+      button.prepend(poster);
+    }
     button.addEventListener("click", () => {
       this.onSelect(title.name);
     });

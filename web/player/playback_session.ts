@@ -16,6 +16,7 @@ import { attachHls } from "./hls_engine.js";
 import { applySubtitles, type Choices, MENU_IDS, type MenuId, renderMenu, resolveSubtitles } from "./menus.js";
 import { MessageBox } from "./message_box.js";
 import { findDecodeStart, runPreRoll, watchSeeks } from "./pre_roll.js";
+import { SeekBar } from "./seek_bar.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
 /** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
@@ -36,6 +37,7 @@ export class PlaybackSession {
   private readonly format = getElement("format", HTMLSelectElement);
   private readonly messageBox = new MessageBox();
   private readonly lifetime = new AbortController();
+  private readonly seekBar = new SeekBar(this.lifetime.signal);
   private readonly id = Math.random();
   private readonly choices: Choices;
   private engineLifetime = new AbortController();
@@ -122,7 +124,7 @@ export class PlaybackSession {
       addListener(select, ["change"], () => this.chooseItem(id, select.selectedIndex));
       renderMenu(id, undefined);
     }
-    for (const id of [...MENU_IDS, "format"]) {
+    for (const id of [...MENU_IDS, "format", "chapter"]) {
       getElement(id, HTMLSelectElement).addEventListener("keydown", (event) => this.seekFromMenu(event), { signal });
     }
     const timer = setInterval(() => this.handleTick(), 1000 * REPORT_INTERVAL_SECONDS);
@@ -184,6 +186,7 @@ export class PlaybackSession {
       if (this.isPreRolling && this.isPaused) this.video.pause();
       this.isPreRolling = false;
       this.getMenus = getMenus;
+      void this.seekBar.loadPreviews(this.playback);
       watchSeeks(this.video, this.playback.info.long_gops, signal, () => {
         if (this.isRecovering) this.needsRestart = true;
         else this.restartEngine();

@@ -60,10 +60,10 @@ inline CLI::Option* AddTitleArgument(CLI::App& app, std::string& name, const cha
 }
 
 // Adds the positional arguments FILE..., of which one is required.
-inline void AddPathArguments(CLI::App& app, std::vector<std::string>& paths, const char* description) {
+inline CLI::Option* AddPathArguments(CLI::App& app, std::vector<std::string>& paths, const char* description) {
   constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
   // With its default settings for a vector, CLI11 would read the path "[a,b]" as a list.
-  app.add_option("FILE", paths, description)
+  return app.add_option("FILE", paths, description)
       ->required()
       ->expected(kMaxPathCount)
       ->allow_extra_args(false)

@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 #include "cli/backup/revocation_backup.h"
+#include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/output_stream.h"
 #include "cli/commands/progress_bar.h"
@@ -8,7 +10,7 @@
 #include "cli/commands/title_format.h"
 #include "ingest/backup/title_backup.h"
 #include "ingest/upload/track_info.h"
-#include "protocol/title_tracks.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -16,7 +18,9 @@ namespace {
 // Returns what the export that `request` selects lacks of the title. `manifest` is that of its first part.
 std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, const ExportRequest& request,
                                              const Manifest& manifest) {
-  if (HasTracks(title) && request.scope == ExportScope::kAllTracks) return {};
+  std::vector<std::string> omissions;
+  for (const proto::TrackInfo::Kind kind : ListAuxiliaryKinds(title)) omissions.push_back("the " + GetKindName(kind));
+  if (HasTracks(title) && request.scope == ExportScope::kAllTracks) return omissions;
   const proto::RenditionInfo& rendition = title.renditions(static_cast<int>(request.rendition));
   const bool is_unchanged = rendition.source_sha256() == manifest.sha256;
   const auto count_tracks = [&](proto::TrackInfo::Kind kind) {
@@ -27,7 +31,6 @@ std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, cons
       std::ranges::count_if(ParseMediaDescription(manifest).subtitles(), [&](const proto::SubtitleTrack& track) {
         return !is_unchanged || !track.source_sha256().empty();
       });
-  std::vector<std::string> omissions;
   if (title.renditions_size() > 1)
     omissions.push_back(fmt::format("{} of {} renditions", title.renditions_size() - 1, title.renditions_size()));
   // The audio of other renditions counts with them.
@@ -54,15 +57,21 @@ class ExportCommand {
     CLI::Option* all_tracks = app.add_flag_callback(
         "--all-tracks", [this] { request_.scope = ExportScope::kAllTracks; },
         "Also write the title's other audio, renditions and subtitles, as tracks of the same file");
-    app.add_flag_callback(
-           "--backup", [this] { request_.scope = ExportScope::kStoredParts; },
-           "Write all tracks and renditions, and the cluster's revocations, as a file that `ingest` restores")
-        ->excludes(rendition, all_tracks);
-    app.add_flag("--orphaned", request_.is_orphaned, "Read the title from the nodes of an abandoned group");
+    CLI::Option* backup =
+        app.add_flag_callback(
+               "--backup", [this] { request_.scope = ExportScope::kStoredParts; },
+               "Write all tracks and renditions, and the cluster's revocations, as a file that `ingest` restores")
+            ->excludes(rendition, all_tracks);
+    CLI::Option* orphaned =
+        app.add_flag("--orphaned", request_.is_orphaned, "Read the title from the nodes of an abandoned group");
+    app.add_option("--only", auxiliary_name_, "Write only this file, as `tracks add` takes it")
+        ->check(CLI::IsMember({"chapters", "poster", "metadata"}))
+        ->excludes(rendition, all_tracks, backup, orphaned);
   }
 
   void Run(CommandContext& context) {
     ClientSession& session = context.OpenSession(request_.is_orphaned ? Role::kAdmin : Role::kIngest);
+    if (!auxiliary_name_.empty()) return WriteAuxiliaryFile(session);
     if (OutputStream::IsStream(path_)) {
       ExportTitle(session, [stream = std::make_shared<OutputStream>(path_)](ByteSpan unit) { stream->Write(unit); });
       return;
@@ -75,6 +84,16 @@ class ExportCommand {
   }
 
  private:
+  void WriteAuxiliaryFile(ClientSession& session) const {
+    proto::TrackInfo::Kind kind{};
+    proto::TrackInfo::Kind_Parse(absl::AsciiStrToUpper(auxiliary_name_), &kind);
+    const std::string content = ExportAuxiliaryFile(session, request_.name, kind);
+    if (OutputStream::IsStream(path_)) return OutputStream(path_).Write(AsBytes(content));
+    AtomicFile file(path_, kPublicFileMode);
+    file.Write(content);
+    file.Commit();
+  }
+
   proto::TitleInfo ExportTitle(ClientSession& session, std::function<void(ByteSpan)> write_unit) {
     const bool is_backup = request_.scope == ExportScope::kStoredParts;
     // A title must be salvageable from a cluster that cannot read its revocations, or has no group left.
@@ -106,16 +125,20 @@ class ExportCommand {
                       revocations.error().message));
     }
     if (!omissions.empty()) {
-      PrintDiagnostic(
-          fmt::format("stripecast: warning: the export is one rendition's video and audio, and leaves out {}; "
-                      "--backup{} writes the whole title",
-                      fmt::join(omissions, " and "), HasTracks(title) ? " or --all-tracks" : ""));
+      PrintDiagnostic(fmt::format(
+          "stripecast: warning: the export {}leaves out {}; "
+          "--backup{} writes the whole title",
+          HasTracks(title) && request_.scope == ExportScope::kAllTracks ? ""
+                                                                        : "is one rendition's video and audio, and ",
+          fmt::join(omissions, " and "),
+          HasTracks(title) && ListAuxiliaryKinds(title).empty() ? " or --all-tracks" : ""));
     }
     return title;
   }
 
   ExportRequest request_;
   std::string path_;
+  std::string auxiliary_name_;
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "cli/backup/revocation_backup.h"
+#include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
@@ -10,11 +11,12 @@
 #include "ingest/planner/ingest_plan.h"
 #include "ingest/planner/rendition_descriptions.h"
 #include "ingest/planner/title_replacement.h"
+#include "ingest/tracks/added_tracks.h"
 #include "ingest/upload/track_info.h"
 #include "media/description_comparison.h"
 #include "media/media_file.h"
 #include "media/subtitles/subtitle_file.h"
-#include "protocol/title_tracks.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -133,13 +135,21 @@ class IngestCommand {
     app.add_option("--profile", profile_path_, "A TOML file with the ladder's sizes and rates")
         ->type_name("FILE")
         ->needs(encode);
+    auxiliary_.AddOptions(app);
     app.add_option("-j,--jobs", job_count_, "Titles to save at once [4]")->check(MakeRangeValidator(1, 64));
   }
 
   void Run(CommandContext& context) {
     const auto profile = profile_path_ ? ReadConfigFile<EncodeProfile>(*profile_path_) : EncodeProfile();
+    auxiliary_.ReadFiles();
+    stores_tracks_ |= auxiliary_.has_files() || auxiliary_.generates_thumbnails();
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
                        stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault);
+    if (auxiliary_.has_files() && plan_.titles.size() != 1) {
+      ThrowError(
+          "--chapters, --poster and --metadata are for one title, but the files are of {}; pass --title, or one file",
+          plan_.titles.size());
+    }
     for (const auto& [path, reason] : plan_.skipped_files) {
       PrintDiagnostic(fmt::format("stripecast: skipping {}: {}", QuoteText(path.string()), reason));
     }
@@ -167,8 +177,10 @@ class IngestCommand {
         StartTitle(session.GetRuntime().loop, *client, encoder, started_count++);
       }
       if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
-      const auto finished = finished_.extract(finished_.begin());
-      ReportResult(finished.key(), finished.mapped());
+      auto finished = finished_.extract(finished_.begin());
+      Result<IngestResult>& result = finished.mapped();
+      if (result) result = CompleteTitle(session, *client, plan_.titles[finished.key()], std::move(*result));
+      ReportResult(finished.key(), result);
     }
     context.PrintResult(results_, "");
     if (failure_count_ > 0) ThrowError("{} of {} titles were not saved", failure_count_, plan_.titles.size());
@@ -218,6 +230,39 @@ class IngestCommand {
         });
   }
 
+  // Adds the auxiliary tracks to the title that `result` has saved or found. Thumbnails that it has already stay.
+  Result<IngestResult> CompleteTitle(ClientSession& session, TitleClient& client, const PlannedTitle& title,
+                                     IngestResult result) {
+    AddTracksRequest request{.name = result.title.name(), .expected_version = result.title.version()};
+    const bool generates_thumbnails =
+        auxiliary_.generates_thumbnails() && !FindAuxiliaryTrack(result.title, proto::TrackInfo::IFRAMES);
+    const bool takes_tiles = HasTracks(result.title) && !FindAuxiliaryTrack(result.title, proto::TrackInfo::THUMBNAILS);
+    for (const IngestSource& source : title.sources) {
+      if (source.has_tiles && takes_tiles) request.files.push_back(PlanAddedTiles(source.path));
+    }
+    try {
+      auxiliary_.AppendFiles(session, client, generates_thumbnails, request);
+      if (!request.files.empty()) {
+        const auto change = session.Await<TrackChange>([&](auto done) { client.AddTracks(request, std::move(done)); });
+        result.was_already_saved &=
+            GetCurrentRevision(change.title).revision() == GetCurrentRevision(change.previous_title).revision();
+        result.title = change.title;
+        std::ranges::copy(change.warnings, std::back_inserter(result.warnings));
+      }
+    } catch (const InterruptedError&) {
+      throw;
+    } catch (const std::exception& error) {
+      return MakeError(ErrorCode::kInternal, "the video is saved, but {}", error.what());
+    }
+    for (const proto::TrackInfo::Kind kind : result.previous_auxiliary_kinds) {
+      if (FindAuxiliaryTrack(result.title, kind)) continue;
+      result.warnings.push_back(fmt::format(
+          "--replace has removed the {} track of the previous version; add one with `stripecast tracks add`",
+          GetKindName(kind)));
+    }
+    return result;
+  }
+
   void UpdateProgress(size_t index, double share) {
     const auto done_bytes = static_cast<uint64_t>(share * plan_.titles[index].source_bytes);
     done_bytes_ += done_bytes - std::exchange(title_done_bytes_[index], done_bytes);
@@ -258,6 +303,7 @@ class IngestCommand {
   bool is_encoding_ = false;
   std::optional<std::string> profile_path_;
   bool stores_tracks_ = false;
+  AuxiliaryOptions auxiliary_;
   size_t job_count_ = 4;
   bool is_json_ = false;
 

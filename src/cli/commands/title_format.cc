@@ -1,12 +1,10 @@
 #include "cli/commands/title_format.h"
 
-#include <absl/strings/ascii.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "protocol/title_tracks.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 
@@ -15,7 +13,7 @@ nlohmann::json ConvertTracksToJson(const proto::TitleInfo& title) {
   for (const uint32_t index : GetCurrentRevision(title).tracks()) {
     const proto::TrackInfo& track = title.tracks(static_cast<int>(index));
     tracks.push_back({{"track_id", fmt::format("{:016x}", track.track_id())},
-                      {"kind", absl::AsciiStrToLower(proto::TrackInfo::Kind_Name(track.kind()))},
+                      {"kind", GetKindName(track.kind())},
                       {"language", track.language()},
                       {"name", track.name()},
                       {"is_default", track.is_default()},

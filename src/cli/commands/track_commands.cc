@@ -1,3 +1,4 @@
+#include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
@@ -83,7 +84,9 @@ struct ListCommand {
 struct AddTracksCommand {
   void AddOptions(CLI::App& app) {
     AddTitleArgument(app, request.name)->required();
-    AddPathArguments(app, paths, "Audio, subtitles, or videos or packages that become further renditions");
+    AddPathArguments(app, paths, "Audio, subtitles, or videos or packages that become further renditions")
+        ->required(false);
+    auxiliary.AddOptions(app);
     app.add_option("--language", language, "Of the audio or subtitles, such as fr or pt-BR [from the file or its name]")
         ->check([](const std::string& text) {
           return ParseSidecarLabel(text).language().empty() ? QuoteText(text) + " is not a known language" : "";
@@ -107,6 +110,8 @@ struct AddTracksCommand {
   }
 
   void Run(CommandContext& context) {
+    auxiliary.ReadFiles();
+    if (paths.empty() && !auxiliary.has_files() && !auxiliary.generates_thumbnails()) throw CLI::RequiredError("FILE");
     proto::TrackLabel label = ParseRoles(roles);
     label.set_language(ParseSidecarLabel(language).language());
     label.set_name(track_name);
@@ -116,12 +121,14 @@ struct AddTracksCommand {
     request.on_progress = std::bind_front(&ProgressBar::Update, &progress_bar);
     ClientSession& session = context.OpenSession(Role::kIngest);
     const auto client = CreateTitleClient(session);
+    auxiliary.AppendFiles(session, *client, auxiliary.generates_thumbnails(), request);
     const auto change = session.Await<TrackChange>([&](auto done) { client->AddTracks(request, std::move(done)); });
     progress_bar.Clear();
     PrintChange(context, change, "added", SubtractTracks(change.title, change.previous_title));
   }
 
   AddTracksRequest request;
+  AuxiliaryOptions auxiliary;
   std::vector<std::string> paths;
   std::string language;
   std::string track_name;
@@ -217,7 +224,8 @@ struct ConvertCommand {
 
 void AddTrackCommands(CLI::App& app, CLI::App& titles, CommandContext& context) {
   AddCommand<ConvertCommand>(titles, context, "convert", "Store an interleaved title as tracks, while it plays");
-  CLI::App& group = AddCommandGroup(app, "tracks", "List, add or remove a title's audio, subtitles and renditions");
+  CLI::App& group =
+      AddCommandGroup(app, "tracks", "List, add or remove a title's audio, subtitles, renditions and thumbnails");
   AddCommand<ListCommand>(group, context, "list", "Show the tracks of a title");
   AddCommand<AddTracksCommand>(group, context, "add", "Add tracks to a title, without its other sources");
   AddCommand<RemoveCommand>(group, context, "remove", "Remove tracks from a title; its viewers keep them");

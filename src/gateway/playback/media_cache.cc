@@ -65,8 +65,11 @@ Task<MediaHandle> LoadTracks(MediaSource source) {
     co_return MakeError(ErrorCode::kUnavailable, "a node lacks track revision {}", source.ticket.track_revision());
   std::vector<TrackName> names;
   for (const uint32_t index : revision->tracks()) {
-    if (CoversTrack(source.ticket, index) && std::cmp_less(index, version->tracks_size()))
-      names.emplace_back(StoredTrackName{version->tracks(static_cast<int>(index)).track_id()});
+    if (!CoversTrack(source.ticket, index) || std::cmp_greater_equal(index, version->tracks_size())) continue;
+    const proto::TrackInfo& track = version->tracks(static_cast<int>(index));
+    // No playlist lists these, and their manifests can be large.
+    if (track.kind() != proto::TrackInfo::POSTER && track.kind() != proto::TrackInfo::METADATA)
+      names.emplace_back(StoredTrackName{track.track_id()});
   }
   auto layouts = co_await source.FetchLayouts(names);
   if (!layouts) co_return ForwardError(layouts);
@@ -74,7 +77,8 @@ Task<MediaHandle> LoadTracks(MediaSource source) {
   for (size_t index = 0; index < names.size(); ++index) {
     SourceLayout& layout = (*layouts)[index];
     tracks.push_back({std::get<StoredTrackName>(names[index]).track_id, layout.manifest.timeline,
-                      std::move(layout.manifest.media_description), layout.length});
+                      std::move(layout.manifest.media_description), layout.length,
+                      std::ranges::max(layout.manifest.unit_lengths)});
   }
   auto presentation = Presentation::FromTracks(std::move(tracks), *version);
   if (!presentation) co_return ForwardError(presentation);

@@ -190,7 +190,8 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
       StoreDownloadState(plan->units->last >= plan->rendition->tracks[kVideoTrack].segments.back().last_unit);
     }
     file.body = std::move(*units);
-    if (plan->rendition != nullptr) {  // Within a title version, the bytes of a track and a unit never change.
+    if (plan->rendition != nullptr ||
+        plan->is_preview) {  // Within a title version, the bytes of a track and a unit never change.
       const std::string name = fmt::format("{}/{}/{}/{}-{}", claims_.title_id(), claims_.title_version(),
                                            FormatTrackName(plan->track), plan->first_unit, plan->units->last);
       file.entity_tag = ComputeChecksum(AsBytes(name));

@@ -27,8 +27,9 @@ struct FilePlan {
   BufferList body;                   // The file, unless `units` is set.
   std::optional<SourceUnits> units;  // The input of PresentationFiles::AssembleFile.
   bool is_immutable = false;         // Its path names its content in every playback, so a CDN may store it.
+  bool is_preview = false;           // `units` is one image or I-frame, which is served unchanged on spare capacity.
 
-  // The remaining fields are set only for a media segment.
+  // The remaining fields are set only for a media segment. A preview has `track` and `first_unit`.
   const Rendition* rendition = nullptr;  // Has the timeline of `units`.
   TrackName track;
   UnitIndex first_unit = 0;  // Of the segment. `units` may start earlier.
@@ -74,6 +75,7 @@ class PresentationFiles {
   std::optional<FilePlan> PlanTrackFile(const TrackName& name, std::string_view file_name, SegmentNaming naming);
   std::optional<FilePlan> PlanCdnFile(std::string_view id, std::string_view file_name);
   std::optional<FilePlan> PlanSubtitleFile(size_t index, std::string_view file_name);
+  std::optional<FilePlan> PlanPreviewFile(const PreviewTrack& track, std::string_view file_name);
   FilePlan PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit, UnitIndex last_unit);
   // Returns whether the units of `rendition` have the same fragments as `audio`, under the same track index.
   bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);

@@ -6,6 +6,7 @@
 #include "auth/signed_url.h"
 #include "base/quote.h"
 #include "gateway/playback/presentation_files.h"
+#include "packaging/previews.h"
 #include "packaging/segmenter/unit_packaging.h"
 #include "packaging/track_attributes.h"
 
@@ -102,6 +103,10 @@ Result<FilePlan> PresentationFiles::PlanFile(std::string_view path, const proto:
     const TrackName name = ParseTrackName(parts[1]).value_or(RenditionName());
     plan = PlanTrackFile(name, parts[2], SegmentNaming::kUnitRange);
     if (!plan) plan = PlanSubtitleFile(FindSubtitleIndex(presentation_, name), parts[2]);
+  } else if (parts.size() == 3 && parts[0] == "previews") {
+    for (const auto* track : {&presentation_.tiles, &presentation_.iframes, &presentation_.chapters}) {
+      if (*track && path.starts_with((*track)->GetDirectory())) plan = PlanPreviewFile(**track, parts[2]);
+    }
   } else if (parts.size() == 3) {
     const auto name = ResolveExportedTrack(presentation_, parts[0], parts[1], token);
     if (name) plan = PlanTrackFile(*name, parts[2], SegmentNaming::kNumber);
@@ -151,6 +156,33 @@ std::optional<FilePlan> PresentationFiles::PlanSubtitleFile(size_t index, std::s
   return FilePlan{kCuesType, {}, SourceUnits{StoredTrackName{presentation_.stored_subtitles[index].track_id}}};
 }
 
+std::optional<FilePlan> PresentationFiles::PlanPreviewFile(const PreviewTrack& track, std::string_view file_name) {
+  const auto plan_text = [&](const char* content_type, auto write_file, const auto& content) {
+    return FilePlan{content_type,
+                    {GetFile(track.GetDirectory().append(file_name), [&] { return write_file(content); })}};
+  };
+  const proto::MediaDescription& description = track.description;
+  if (description.has_chapter_list()) {
+    if (file_name == kChapterCuesFileName) return plan_text(kCuesType, WriteChapterCues, description.chapter_list());
+    if (file_name != kChapterJsonFileName) return std::nullopt;
+    return plan_text("application/json", WriteChapterJson, description.chapter_list());
+  }
+  if (file_name == "playlist.m3u8") return plan_text(kPlaylistType, WritePreviewPlaylist, track);
+  if (file_name == kThumbnailCuesFileName && description.has_image_tiles())
+    return plan_text(kCuesType, WriteThumbnailCues, track);
+  if (file_name == kIFrameHeaderFileName && description.has_iframes())
+    return MakeTextPlan(GetUnitContentType(track), track.timeline.init_segment());
+  const auto unit = ParseCanonicalNumber(file_name.substr(0, file_name.find('.')), track.timeline.unit_count() - 1);
+  if (!unit || file_name != fmt::format("{}.{}", *unit, GetUnitExtension(track))) return std::nullopt;
+  const StoredTrackName name{track.track_id};
+  const auto index = static_cast<UnitIndex>(*unit);
+  return FilePlan{.content_type = GetUnitContentType(track),
+                  .units = SourceUnits{name, index, index},
+                  .is_preview = true,
+                  .track = name,
+                  .first_unit = index};
+}
+
 FilePlan PresentationFiles::PlanSegment(const TrackName& name, TrackLocation location, UnitIndex first_unit,
                                         UnitIndex last_unit) {
   const Rendition& rendition = *presentation_.renditions[location.rendition];
@@ -176,7 +208,7 @@ Result<BufferList> PresentationFiles::AssembleFile(const FilePlan& plan, BufferL
     return PackageUnits(presentation_.GetMedia(interleaved->rendition), std::get<PackagedTrackName>(plan.track),
                         plan.first_unit, units);
   }
-  if (plan.rendition != nullptr) return units;
+  if (plan.rendition != nullptr || plan.is_preview) return units;
   proto::SubtitleTrack track;
   if (!track.ParseFromArray(units.front().span().data(), static_cast<int>(units.front().size())))
     return MakeError(ErrorCode::kDataLoss, "the unit of subtitle track {} is malformed", FormatTrackName(source));

@@ -177,12 +177,21 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
     return MakeError(ErrorCode::kStaleTicket, "the stream has moved to another group");
   };
   Read read;
-  if (plan.rendition == nullptr) {  // The one unit of a subtitle track.
+  if (plan.rendition == nullptr) {  // One unit, of subtitles or a preview.
+    const UnitIndex end_unit = plan.units->first + 1;
     read = {.layout = media.layouts.at(plan.units->source),
-            .end_unit = 1,
-            .awaited_end_unit = 1,
-            .prefetch_end_unit = 1,
+            .first_unit = plan.units->first,
+            .end_unit = end_unit,
+            .awaited_end_unit = end_unit,
+            .prefetch_end_unit = end_unit,
             .is_seek = true};
+    const uint32_t length = read.layout->manifest.unit_lengths[read.first_unit];
+    while (plan.is_preview && !excess_limiter_.TryAcquireTransfer(length, loop_.Now())) {
+      const Result<> woken =
+          co_await waiter_.Wait(scope, "the gateway has no spare capacity for previews", excess_limiter_.next_time());
+      if (!woken) co_return ForwardError(woken);
+      if (access_.ticket().group() != group) co_return make_move_error();
+    }
   } else {
     read = PlanRead(media, plan, bits_per_second);
     const Task<> turn = AwaitTurn(scope, read, plan.is_video, bits_per_second);

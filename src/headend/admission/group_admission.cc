@@ -324,6 +324,7 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupReso
 proto::AdmissionStatus GroupAdmission::GetStatus() const {
   proto::AdmissionStatus status;
   status.set_admitted_viewers(table_.size());
+  status.set_idle_viewers(table_.CountIdleStreams(/*duration=*/5s));  // Longer than two rounds of polls.
   const GroupResources resources = GetResources();
   const StreamLoad load = forecast_.ComputeLoad(resources);
   const LoadShare share = ComputeLoadShare(resources, load);

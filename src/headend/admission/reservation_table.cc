@@ -117,6 +117,12 @@ void ReservationTable::SetPaused(Entry& entry, bool is_paused) {
   AccountEntry(entry, 1);
 }
 
+size_t ReservationTable::CountIdleStreams(Duration duration) const {
+  return std::ranges::count_if(entries_, [&](const auto& entry) {
+    return entry.second.is_paused || clock_ - entry.second.connection_time > duration;
+  });
+}
+
 void ReservationTable::EndPause(StreamId id) {
   if (const auto entry = entries_.find(id); entry != entries_.end()) SetPaused(entry->second, false);
 }

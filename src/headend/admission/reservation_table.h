@@ -116,6 +116,8 @@ class ReservationTable {
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
   const Reservation* RecordConnection(StreamId id, bool is_paused);
   [[nodiscard]] bool IsPaused(StreamId id) const { return entries_.at(id).is_paused; }
+  // Returns how many streams are paused, or have had no connection for over `duration`.
+  [[nodiscard]] size_t CountIdleStreams(Duration duration) const;
   // Ends a pause without counting as a connection.
   void EndPause(StreamId id);
   // Returns the streams that only a pause keeps, and that have had no connection for `duration`.

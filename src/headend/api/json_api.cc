@@ -58,6 +58,12 @@ void ApiCall::Reply(Json response) const {
   SendResponse(EncodeApiResult(ApiResult(std::in_place, std::move(response))));
 }
 
+void ApiCall::ReplyWithJsonText(std::string_view text) const {
+  HttpResponse response = EncodeApiResult(ApiResult(std::in_place, Json::object()));
+  response.body = Buffer::CopyFrom(AsBytes(text));
+  SendResponse(std::move(response));
+}
+
 void ApiCall::Fail(std::unexpected<Error> error, Duration retry_after) const {
   SendResponse(EncodeFailure(std::move(error).error(), retry_after));
 }

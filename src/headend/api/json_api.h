@@ -48,6 +48,8 @@ class ApiCall {
   [[nodiscard]] bool IsAborted() const;
 
   void Reply(Json response) const;
+  // Sends `text`, which must be JSON, unchanged.
+  void ReplyWithJsonText(std::string_view text) const;
   void Fail(std::unexpected<Error> error, Duration retry_after = {}) const;
   void SendResponse(HttpResponse response) const;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "headend/catalog/catalog_damage.h"
+#include "headend/catalog/title_details.h"
 #include "headend/catalog/title_listing.h"
 #include "headend/placement/move_planner.h"
 #include "io/loop_tasks.h"
@@ -17,7 +18,7 @@ namespace {
 constexpr Duration kLateReportTimeout = 3s;
 constexpr Duration kLateReportPollInterval = 50ms;
 
-Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
+Result<proto::TitleLocation> LocateTitle(const CatalogContext& context, const ApiCall& call) {
   const std::string name = call.GetParameter("name");
   if (const auto valid = ValidateTitleName(name); !valid) return ForwardError(valid);
   const auto found = context.store.LookUpTitle(name);
@@ -34,10 +35,16 @@ Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
       call.GetParameter("cached") == "true" ? Result<>() : context.store.CheckTitleIsCurrent(title);
   if (!current) return ForwardError(current);
   const proto::TitleInfo& version = *FindCurrentVersion(title);
-  if (call.GetParameter("replicas") != "false") return ConvertMessageToJson(context.LocateVersion(title, version));
+  if (call.GetParameter("replicas") != "false") return context.LocateVersion(title, version);
   proto::TitleLocation location;
   *location.mutable_title() = version;
-  return ConvertMessageToJson(location);
+  return location;
+}
+
+Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
+  const Result<proto::TitleLocation> location = LocateTitle(context, call);
+  if (!location) return ForwardError(location);
+  return ConvertMessageToJson(*location);
 }
 
 Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*/) {
@@ -74,6 +81,12 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
         const bool is_confirmed = call.GetParameter("confirmed") == "true";
         MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
       });
+  for (const auto& [path, detail_kind] : {std::pair("/v1/titles/{name}/chapters", proto::TrackInfo::CHAPTERS),
+                                          std::pair("/v1/titles/{name}/poster", proto::TrackInfo::POSTER),
+                                          std::pair("/v1/titles/{name}/metadata", proto::TrackInfo::METADATA)}) {
+    api.AddRoute("GET", path, Role::kAny,
+                 [this, kind = detail_kind](const ApiCall& call) { calls_.AddTask(AnswerDetailCall(call, kind)); });
+  }
   api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kNodeReports));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
   api.AddRoute("POST", {"/v1/catalog/rebalance", {}, {kCommandParameter}}, Role::kAdmin,
@@ -130,13 +143,29 @@ std::function<void(const ApiCall&)> CatalogRoutes::MakeReadRoute(Handler handler
   return [=, this](const ApiCall& call) { calls_.AddTask(AnswerCall(call, handler, requirement)); };
 }
 
-Task<> CatalogRoutes::AnswerCall(ApiCall call, Handler handler, Requirement requirement) {
+Task<> CatalogRoutes::PrepareCall(ApiCall call, Requirement requirement) {
   Result<> prepared = co_await PrepareRead(requirement);
   // A lookup of a known title needs no majority, and must not wait for nodes that do not answer.
   const proto::TitleRecord* title = context_.store.FindByName(call.GetParameter("name"));
   if (prepared && title == nullptr && context_.CheckComplete() && !context_.store.CheckAllTitlesAreKnown()) {
     prepared = co_await detector_.CompareWithMajority();
   }
+  co_return prepared;
+}
+
+Task<> CatalogRoutes::AnswerDetailCall(ApiCall call, proto::TrackInfo::Kind kind) {
+  Result<> result = co_await PrepareCall(call, Requirement::kReachableGroups);
+  const Result<proto::TitleLocation> title = result ? LocateTitle(context_, call) : ForwardError(result);
+  if (title) result = co_await ReplyWithTitleDetail(context_, call, *title, kind);
+  if (!title)
+    call.Fail(ForwardError(title));
+  else if (!result)
+    call.Fail(ForwardError(result));
+  co_return {};
+}
+
+Task<> CatalogRoutes::AnswerCall(ApiCall call, Handler handler, Requirement requirement) {
+  const Result<> prepared = co_await PrepareCall(call, requirement);
   Result<Json> response = prepared ? handler(context_, call) : ForwardError(prepared);
   response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
   co_return {};

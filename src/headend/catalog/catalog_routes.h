@@ -22,6 +22,9 @@ class CatalogRoutes {
 
   std::function<void(const ApiCall&)> MakeReadRoute(Handler handler, Requirement requirement);
   Task<> AnswerCall(ApiCall call, Handler handler, Requirement requirement);
+  Task<> AnswerDetailCall(ApiCall call, proto::TrackInfo::Kind kind);
+  // PrepareRead, and what an unknown title in the call's path needs.
+  Task<> PrepareCall(ApiCall call, Requirement requirement);
   Task<> PrepareRead(Requirement requirement);
   Task<> AwaitLateReports();
   Task<> StartRebalance(ApiCall call, uint64_t command);

@@ -5,7 +5,7 @@
 
 #include "erasure/manifest.h"
 #include "erasure/piece_info.h"
-#include "protocol/title_tracks.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -83,6 +83,9 @@ Result<> ValidatePublishRequest(const proto::PublishIngestRequest& request) {
   }
   for (const proto::TrackInfo& track : request.tracks()) {
     if (auto valid = ValidateTrack(track); !valid) return valid;
+    if (IsAuxiliaryKind(track.kind()) &&
+        std::ranges::count(request.tracks(), track.kind(), &proto::TrackInfo::kind) > 1)
+      return MakeError(ErrorCode::kInvalidArgument, "a title has at most one {} track", GetKindName(track.kind()));
   }
   if (!request.tracks().empty()) return ValidateExports(request.renditions());
   for (const proto::RenditionInfo& rendition : request.renditions()) {

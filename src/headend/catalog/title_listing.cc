@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "headend/catalog/catalog_damage.h"
+#include "protocol/auxiliary_kinds.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -62,10 +63,15 @@ Result<Page> SelectNames(const CatalogContext& context, const ApiCall& call, siz
 }
 
 Json DescribeBriefly(const proto::TitleInfo& version) {
-  return {{"name", version.name()},
-          {"version", version.version()},
-          {"first_version", version.first_version()},
-          {"renditions", Json::array({{{"duration_us", version.renditions(0).duration_us()}}})}};
+  Json title = {{"name", version.name()},
+                {"version", version.version()},
+                {"first_version", version.first_version()},
+                {"renditions", Json::array({{{"duration_us", version.renditions(0).duration_us()}}})}};
+  if (const std::string id = FormatPosterId(version); !id.empty()) {
+    title["tracks"] = Json::array({{{"track_id", id}, {"kind", "poster"}}});
+    title["track_revisions"] = Json::array({{{"tracks", Json::array({0})}}});
+  }
+  return title;
 }
 
 }  // namespace

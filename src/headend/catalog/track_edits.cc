@@ -2,6 +2,7 @@
 
 #include "headend/catalog/part_validation.h"
 #include "headend/catalog/title_edits.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -89,6 +90,10 @@ Result<> AddTracks(proto::TitleInfo& version, const proto::PublishIngestRequest&
   for (const proto::TrackInfo& track : request.tracks()) {
     const std::optional<uint32_t> known = FindTrackIndex(version, revision, track.track_id());
     indexes.push_back(known.value_or(version.tracks_size()));
+    if (!known && IsAuxiliaryKind(track.kind())) {
+      const std::vector<uint32_t> replaced = ListTracks(version, revision, track.kind());
+      if (!replaced.empty()) revision.mutable_tracks()->erase(std::ranges::find(revision.tracks(), replaced.front()));
+    }
     if (!known) revision.add_tracks(indexes.back());
     proto::TrackInfo& entry = known ? *version.mutable_tracks(static_cast<int>(*known)) : *version.add_tracks();
     if (!entry.has_storage()) entry = track;

@@ -171,6 +171,21 @@ TEST(TrackEditsTest, APublishRefusesTracksThatDoNotMatchTheIngest) {
   EXPECT_TRUE(title.Publish(valid));
 }
 
+TEST(TrackEditsTest, AnAuxiliaryTrackReplacesThatOfItsKindInOneRevision) {
+  TrackTitle title;
+  const auto add_tracks = [&](std::string_view contents, proto::TrackInfo::Kind kind) {
+    proto::PublishIngestRequest request = title.BeginIngest(contents, 0, /*extends_version=*/true);
+    for (proto::TrackInfo& track : *request.mutable_tracks()) track.set_kind(kind);
+    return title.Publish(request);
+  };
+  ASSERT_TRUE(add_tracks("b", proto::TrackInfo::POSTER));
+  ASSERT_TRUE(add_tracks("c", proto::TrackInfo::METADATA));
+  EXPECT_EQ(add_tracks("d", proto::TrackInfo::POSTER).value().track_revisions_size(), 4);
+  EXPECT_THAT(GetCurrentRevision(title.version()).tracks(), ElementsAre(0, 1, 2, 4, 5));
+  EXPECT_EQ(title.ListContents(0, proto::REPLICA_STATE_RETIRING), "b");
+  EXPECT_THAT(add_tracks("ef", proto::TrackInfo::POSTER).error().message, HasSubstr("at most one poster"));
+}
+
 TEST(TrackEditsTest, OtherCopiesServeTheEarlierRevisionUntilTheyHaveAnAddedTrack) {
   TrackTitle title;
   title.CopyTo(1);

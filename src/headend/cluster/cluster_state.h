@@ -4,6 +4,7 @@
 #include <span>
 
 #include "auth/key_ring.h"
+#include "base/recent_counter.h"
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
 #include "metadata/cluster_records.h"
@@ -15,6 +16,8 @@ namespace stripecast {
 constexpr Duration kControlInterval = 500ms;
 // A node or head-end is unreachable when its last report is older than this.
 constexpr Duration kReportTimeout = 2s;
+// A head-end whose polls are further apart has been paused.
+constexpr Duration kMaxPollGap = kControlInterval + (kReportTimeout / 2);
 
 // A running node that no head-end polls registers within this time.
 constexpr Duration kMaxRegistrationDelay = 4s;
@@ -94,6 +97,11 @@ struct ClusterState {
   // Returns the time since the last response of the head-end `name`, or since `start_time`.
   [[nodiscard]] Duration GetHeadendSilence(const std::string& name, TimePoint now) const;
 
+  // Returns whether this process has just been paused for so long that reports may have timed out meanwhile.
+  [[nodiscard]] bool HasJustWoken(TimePoint now) const {
+    return now - last_poll_time.value_or(now) > kMaxPollGap || (wake_time && now - *wake_time < kReportTimeout);
+  }
+
   proto::HeadendRecord self;
   const KeyRing* keys = nullptr;
   std::function<WallTime()> get_wall_time;
@@ -115,6 +123,10 @@ struct ClusterState {
   std::map<std::string, TimePoint> headend_response_times;
   std::map<std::string, TimePoint> machine_down_times;  // See RecordDownMachines.
   std::map<GroupIndex, proto::AdmissionStatus> admission;
+  std::optional<TimePoint> last_poll_time;  // Of the other head-ends.
+  std::optional<TimePoint> wake_time;       // The end of the last pause of this process.
+  RecentCounter unavailable_starts;
+  std::map<std::string, uint32_t> peer_unavailable_counts;  // The same count, by the name of each other head-end.
 };
 
 // Returns whether the node has files of an abandoned group that a new slot must not erase; see proto::FileRetention.

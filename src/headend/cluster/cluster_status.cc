@@ -176,6 +176,7 @@ Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
           {"node_without_public_url", group.HasPublicUrls() ? Json() : Json(group.node_without_public_url)},
           {"is_admitting", group.admission.is_admitting() && group.IsReadable()},
           {"admitted_viewers", group.admission.admitted_viewers()},
+          {"idle_viewers", group.admission.idle_viewers()},
           {"capacity_viewers", has_capacity ? group.admission.capacity_viewers() : 0},
           {"stalled_viewers", group.admission.stalled_viewers()},
           {"recent_stall_count", group.admission.recent_stall_count()},
@@ -214,6 +215,13 @@ Json DescribeHeadends(const ClusterState& state, const ClusterView& view, TimePo
   return headends;
 }
 
+uint32_t CountUnavailableStarts(const ClusterState& state, TimePoint now) {
+  uint32_t total_count = state.unavailable_starts.GetCount(now);
+  for (const auto& [name, count] : state.peer_unavailable_counts)
+    total_count += state.GetHeadendSilence(name, now) < kRecentPeriod ? count : 0;
+  return total_count;
+}
+
 void SetLabelledGauges(prometheus::Registry& metrics, const std::string& name, const std::string& help,
                        const std::string& label, const std::map<std::string_view, int>& counts) {
   auto& family = prometheus::BuildGauge().Name("stripecast_" + name).Help(help).Register(metrics);
@@ -237,17 +245,18 @@ void SetToleranceGauges(prometheus::Registry& metrics, const ClusterView& view) 
 
 Json MakeClusterStatus(const ClusterState& state, const ViewPublisher& view, const EventLog& events, TimePoint now,
                        WallTime wall_time) {
-  Json status = {
-      {"headend", state.self.name()},
-      {"time_unix_s", ToSeconds(wall_time.time_since_epoch())},
-      {"is_metadata_available", state.is_metadata_available},
-      {"is_starting", std::ranges::any_of(view.GetGroups() | std::views::values, &GroupView::awaits_reports)},
-      {"spare_count", state.GetSpares(now).size()},
-      {"nodes", Json::array()},
-      {"machines", Json::array()},
-      {"groups", Json::array()},
-      {"headends", DescribeHeadends(state, view, now)},
-      {"events", Json::array()}};
+  Json status = {{"headend", state.self.name()},
+                 {"time_unix_s", ToSeconds(wall_time.time_since_epoch())},
+                 {"is_metadata_available", state.is_metadata_available},
+                 {"is_starting", state.HasJustWoken(now) || std::ranges::any_of(view.GetGroups() | std::views::values,
+                                                                                &GroupView::awaits_reports)},
+                 {"recent_unavailable_count", CountUnavailableStarts(state, now)},
+                 {"spare_count", state.GetSpares(now).size()},
+                 {"nodes", Json::array()},
+                 {"machines", Json::array()},
+                 {"groups", Json::array()},
+                 {"headends", DescribeHeadends(state, view, now)},
+                 {"events", Json::array()}};
   const std::vector<NodeEntry> nodes = ListNodes(state, view, now);
   for (const auto& [name, machine] : SummarizeMachines(state, nodes, now, wall_time)) {
     status["machines"].push_back(machine.Describe(name));
@@ -300,11 +309,13 @@ void UpdateClusterMetrics(const ClusterState& state, const ViewPublisher& view, 
   const DamageSummary damage = view.SummarizeDamage();
   int owned_count = 0;
   uint32_t viewer_count = 0;
+  uint32_t idle_count = 0;
   uint32_t stalled_count = 0;
   int without_spare_count = 0;
   for (const auto& [index, group] : view.GetGroups()) {
     ++group_counts[GetRedundancy(group, damage)];
     viewer_count += group.admission.admitted_viewers();
+    idle_count += group.admission.idle_viewers();
     stalled_count += group.is_owned ? group.admission.stalled_viewers() : 0;
     owned_count += group.is_owned ? 1 : 0;
     without_spare_count += group.has_spare ? 0 : 1;
@@ -313,6 +324,7 @@ void UpdateClusterMetrics(const ClusterState& state, const ViewPublisher& view, 
   SetToleranceGauges(metrics, view);
   GetGauge(metrics, "cluster_groups_without_spare", "Groups that no live spare could join").Set(without_spare_count);
   GetGauge(metrics, "cluster_viewers", "Admitted viewers of the whole cluster").Set(viewer_count);
+  GetGauge(metrics, "cluster_idle_viewers", "Admitted viewers that are paused or have left").Set(idle_count);
   GetStalledViewerGauge(metrics).Set(stalled_count);
   GetGauge(metrics, "owned_groups", "Groups that this head-end owns").Set(owned_count);
 

@@ -102,6 +102,8 @@ class ClusterView {
 
   // Logs an event and lists it in every head-end's status. `type` is a snake_case name such as "spare_assigned".
   virtual void RecordEvent(const std::string& type, const std::string& message) = 0;
+  // Counts, for every head-end's status, a start or resume that has failed with kUnavailable.
+  virtual void RecordUnavailableStart() = 0;
 };
 
 }  // namespace stripecast

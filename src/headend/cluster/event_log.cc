@@ -6,8 +6,15 @@ namespace stripecast {
 
 void EventLog::AddEvent(const std::string& headend, proto::ClusterEvent event) {
   event.set_time_unix_us(std::max(event.time_unix_us(), GetLastEventTime(headend) + 1));
-  auto& events = events_[headend];
-  events.push_back(std::move(event));
+  event.set_headend(headend);
+  MergeEvent(std::move(event));
+}
+
+void EventLog::MergeEvent(proto::ClusterEvent event) {
+  auto& events = events_[event.headend()];
+  const auto next = std::ranges::lower_bound(events, event.time_unix_us(), {}, &proto::ClusterEvent::time_unix_us);
+  if (next != events.end() && next->time_unix_us() == event.time_unix_us()) return;
+  events.insert(next, std::move(event));
   if (events.size() > kMaxEventCount) events.pop_front();
 }
 

@@ -10,18 +10,21 @@ HeadendPoller::HeadendPoller(HeadendContext context, ClusterState& state, EventL
       timer_(context.runtime.loop.CreateTimer([this] { PollHeadends(); })) {
   context.rpc_server.AddMethod<proto::PollHeadend>(
       Role::kServer, lifetime_.Bind([this](const proto::PollHeadend& poll, const RpcResponder& responder) {
-        if (poll.name() == state_.self.name()) return responder.Reply(MakeReport(poll.last_event_unix_us()));
+        if (poll.name() == state_.self.name()) return responder.Reply(MakeReport(poll));
         responder.Fail(MakeError(ErrorCode::kNotFound, "this is head-end {}, not {}", state_.self.name(), poll.name()));
       }));
 }
 
 void HeadendPoller::PollHeadends() {
   timer_->StartAfter(kControlInterval);
+  const TimePoint now = context_.runtime.loop.Now();
+  if (now - std::exchange(state_.last_poll_time, now).value_or(now) > kMaxPollGap) state_.wake_time = now;
   for (const auto& [name, record] : state_.records.headends) {
     if (name == state_.self.name() || record.value.is_retired()) continue;
     proto::PollHeadend poll;
     poll.set_name(name);
     poll.set_last_event_unix_us(events_.GetLastEventTime(name));
+    poll.set_needs_all_events(!state_.headend_response_times.contains(name));
     context_.rpc_client.Call<proto::HeadendReport>(record.value.rpc_address(), poll, kReportTimeout,
                                                    lifetime_.Bind([this, name](Result<proto::HeadendReport> report) {
                                                      if (report) ApplyReport(name, std::move(*report));
@@ -29,7 +32,7 @@ void HeadendPoller::PollHeadends() {
   }
 }
 
-proto::HeadendReport HeadendPoller::MakeReport(int64_t last_event_unix_us) const {
+proto::HeadendReport HeadendPoller::MakeReport(const proto::PollHeadend& poll) const {
   // The receiver treats a report as new, so one that will soon time out here is omitted.
   const TimePoint expiry_check_time = context_.runtime.loop.Now() + (kReportTimeout / 2);
   proto::HeadendReport report;
@@ -46,8 +49,11 @@ proto::HeadendReport HeadendPoller::MakeReport(int64_t last_event_unix_us) const
     group.set_group(config->group());
     *group.mutable_admission() = admission->second;
   }
-  for (auto& event : events_.GetEventsAfter(state_.self.name(), last_event_unix_us))
+  for (auto& event : poll.needs_all_events() ? events_.GetRecentEvents()
+                                             : events_.GetEventsAfter(state_.self.name(), poll.last_event_unix_us())) {
     *report.add_events() = std::move(event);
+  }
+  report.set_recent_unavailable_count(state_.unavailable_starts.GetCount(context_.runtime.loop.Now()));
   return report;
 }
 
@@ -67,9 +73,11 @@ void HeadendPoller::ApplyReport(const std::string& name, proto::HeadendReport re
     observation.receive_time = now;
   }
   for (const auto& group : report.groups()) state_.admission[group.group()] = group.admission();
-  for (const proto::ClusterEvent& event : report.events()) {
-    if (event.time_unix_us() > events_.GetLastEventTime(name)) events_.AddEvent(name, event);
+  for (proto::ClusterEvent& event : *report.mutable_events()) {
+    if (event.headend().empty()) event.set_headend(name);
+    events_.MergeEvent(std::move(event));
   }
+  state_.peer_unavailable_counts[name] = report.recent_unavailable_count();
   on_report_();
 }
 

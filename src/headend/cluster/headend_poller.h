@@ -16,7 +16,7 @@ class HeadendPoller {
   void PollHeadends();
 
  private:
-  [[nodiscard]] proto::HeadendReport MakeReport(int64_t last_event_unix_us) const;
+  [[nodiscard]] proto::HeadendReport MakeReport(const proto::PollHeadend& poll) const;
   void ApplyReport(const std::string& name, proto::HeadendReport report);
 
   HeadendContext context_;

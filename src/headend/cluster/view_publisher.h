@@ -39,6 +39,7 @@ class ViewPublisher final : public ClusterView {
     removal_checks_.push_back(std::move(check));
   }
   void RecordEvent(const std::string& type, const std::string& message) override;
+  void RecordUnavailableStart() override { state_.unavailable_starts.Increment(loop_.Now()); }
 
  private:
   void PublishChanges(GroupIndex group, const GroupView& previous, const GroupView& current);

@@ -221,18 +221,22 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
 }  // namespace
 
 StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
-                           StreamRegistry& registry, AccountDirectory& accounts, PeerMonitor& peers)
+                           StreamRegistry& registry, AccountDirectory& accounts, PeerMonitor& peers,
+                           ClusterView& cluster)
     : context_(context),
       keys_(headend.keys),
       router_(router),
       registry_(registry),
       accounts_(accounts),
       peers_(peers),
+      cluster_(cluster),
       metrics_(headend.runtime.metrics) {
   for (const std::string_view name : kResourceNames) GetRefusalCounter(metrics_, std::string(name));
+  GetRefusalCounter(metrics_, "unavailable");
   const auto add_grant_route = [&](const ApiEndpoint& endpoint, auto handler, prometheus::Counter& success_count) {
     headend.api.AddRoute("POST", endpoint, Role::kBackend, [this, handler, &success_count](const ApiCall& call) {
-      calls_.AddTask(ReplyWithGrant(call, std::invoke(handler, this, call), success_count));
+      calls_.AddTask(ReplyWithGrant(call, std::invoke(handler, this, call), success_count,
+                                    /*is_start=*/handler != &StreamRoutes::RenewStream));
     });
   };
   add_grant_route({"/v1/streams", ListFieldNames(proto::AdmitRequest()), {}, RequestPriority::kStart},
@@ -402,7 +406,8 @@ Task<proto::StreamRecord> StreamRoutes::SendForPath(const ApiCall& call, Operati
   co_return co_await registry_.SendOperation(*id, std::move(operation));
 }
 
-Task<> StreamRoutes::ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count) {
+Task<> StreamRoutes::ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count,
+                                    bool is_start) {
   Result<proto::StreamRecord> record = co_await task;
   Result<Json> grant = record ? DescribeGrant(context_, keys_, std::move(*record)) : Result<Json>(ForwardError(record));
   if (grant) {
@@ -412,6 +417,10 @@ Task<> StreamRoutes::ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task
     GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
     call.Fail(ForwardError(grant), refusal->retry_delay);
   } else {
+    if (is_start && grant.error().code == ErrorCode::kUnavailable) {
+      GetRefusalCounter(metrics_, "unavailable").Increment();
+      cluster_.RecordUnavailableStart();
+    }
     call.Fail(ForwardError(grant));
   }
   co_return {};

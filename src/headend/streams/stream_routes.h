@@ -12,7 +12,7 @@ class StreamRoutes {
  public:
   // The referents must outlive this object.
   StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, StreamRegistry& registry,
-               AccountDirectory& accounts, PeerMonitor& peers);
+               AccountDirectory& accounts, PeerMonitor& peers, ClusterView& cluster);
 
  private:
   Task<proto::StreamRecord> AdmitStream(ApiCall call);
@@ -25,7 +25,8 @@ class StreamRoutes {
   // Performs `operation` on the stream in the call's path.
   Task<proto::StreamRecord> SendForPath(const ApiCall& call, proto::StreamOperation operation);
 
-  Task<> ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count);
+  Task<> ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count,
+                        bool is_start);
   Task<> ReplyWithInfo(ApiCall call, Task<proto::StreamRecord> task);
 
   StreamContext context_;
@@ -34,6 +35,7 @@ class StreamRoutes {
   StreamRegistry& registry_;
   AccountDirectory& accounts_;
   PeerMonitor& peers_;
+  ClusterView& cluster_;
   prometheus::Registry& metrics_;
   TaskGroup calls_;
 };

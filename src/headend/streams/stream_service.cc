@@ -88,7 +88,7 @@ class StreamServiceImpl final : public StreamService {
         peers_(context_, headend.rpc_server),
         claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
-        routes_(headend, context_, router_, registry_, accounts_, peers_),
+        routes_(headend, context_, router_, registry_, accounts_, peers_, cluster),
         account_routes_(headend, context_, router_, accounts_),
         position_routes_(headend, context_, shards_, router_),
         backup_routes_(headend, context_, shards_, registry_) {

@@ -137,6 +137,7 @@ struct TestHeadend : TestServer, ClusterView {
   void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> source) override { get_status = source; }
   void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) override { check_removal = check; }
   void RecordEvent(const std::string&, const std::string&) override {}
+  void RecordUnavailableStart() override {}
 
   std::map<GroupIndex, GroupView> groups;
   std::set<GroupIndex> removed_groups;

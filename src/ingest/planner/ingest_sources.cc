@@ -103,6 +103,7 @@ std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::p
     const Package package = source.is_backup ? Package() : ReadSourcePackage(source);
     source.validity = package.validity;
     source.warnings = package.warnings;
+    source.has_tiles = package.tiles.has_value();
     source.rendition_count = package.renditions.size();
     for (const MediaInput& rendition : package.renditions) {
       if (package.validity) source.size += ConcatenateInputs(rendition.streams).value_or(InputFile()).size();

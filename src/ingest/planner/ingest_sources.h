@@ -13,6 +13,7 @@ struct IngestSource {
   std::string title_name;
   bool is_backup = false;
   bool is_package = false;
+  bool has_tiles = false;  // The package has thumbnails.
   // The segment lists of a package are not kept, because those of a library would not fit in memory.
   Result<> validity;
   std::vector<std::string> warnings;

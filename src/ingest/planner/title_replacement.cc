@@ -7,6 +7,7 @@
 #include "base/quote.h"
 #include "ingest/planner/rendition_descriptions.h"
 #include "media/track_roles.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -39,13 +40,18 @@ void AddRenditionTracks(const proto::MediaDescription& description, TitleTracks&
     add_track({TrackKind::kSubtitles, track.label(), track.source_sha256()});
 }
 
-void FetchTracks(TitleClient& client, const std::string& name, Completion<TitleTracks> done) {
+struct TitleContent {
+  TitleTracks tracks;
+  std::vector<proto::TrackInfo::Kind> auxiliary_kinds;
+};
+
+void FetchTracks(TitleClient& client, const std::string& name, Completion<TitleContent> done) {
   client.FetchManifests(name, [done = std::move(done)](const Result<TitleManifests>& title) mutable {
     if (!title) return done(ForwardError(title));
     TitleTracks tracks;
     for (const proto::MediaDescription& description : DescribeRenditions(*title))
       AddRenditionTracks(description, tracks);
-    done(std::move(tracks));
+    done(TitleContent{std::move(tracks), ListAuxiliaryKinds(title->title)});
   });
 }
 
@@ -98,17 +104,19 @@ std::string DescribeFailure(const Error& error) {
 }
 
 // Completes `result`, whose ingest has replaced a version with the tracks `earlier`.
-void CompareTracks(TitleClient& client, const Result<TitleTracks>& earlier, IngestResult result,
+void CompareTracks(TitleClient& client, const Result<TitleContent>& earlier, IngestResult result,
                    Completion<IngestResult> done) {
   if (!earlier && earlier.error().code != ErrorCode::kNotFound)
     result.warnings.push_back(DescribeFailure(earlier.error()));
-  if (!earlier || earlier->empty()) return done(std::move(result));
-  FetchTracks(
-      client, result.title.name(), [earlier, result, done = std::move(done)](const Result<TitleTracks>& later) mutable {
-        std::ranges::move(later ? DescribeRemovals(*earlier, *later) : std::vector{DescribeFailure(later.error())},
-                          std::back_inserter(result.warnings));
-        done(std::move(result));
-      });
+  if (earlier) result.previous_auxiliary_kinds = earlier->auxiliary_kinds;
+  if (!earlier || earlier->tracks.empty()) return done(std::move(result));
+  FetchTracks(client, result.title.name(),
+              [earlier, result, done = std::move(done)](const Result<TitleContent>& later) mutable {
+                std::ranges::move(later ? DescribeRemovals(earlier->tracks, later->tracks)
+                                        : std::vector{DescribeFailure(later.error())},
+                                  std::back_inserter(result.warnings));
+                done(std::move(result));
+              });
 }
 
 }  // namespace
@@ -116,7 +124,7 @@ void CompareTracks(TitleClient& client, const Result<TitleTracks>& earlier, Inge
 void IngestAndCompareTracks(TitleClient& client, IngestRequest request, Completion<IngestResult> done) {
   if (!request.replace) return client.IngestTitle(std::move(request), std::move(done));
   FetchTracks(
-      client, request.name, [&client, request, done = std::move(done)](const Result<TitleTracks>& earlier) mutable {
+      client, request.name, [&client, request, done = std::move(done)](const Result<TitleContent>& earlier) mutable {
         client.IngestTitle(request, [&client, earlier, done = std::move(done)](Result<IngestResult> result) mutable {
           if (!result) return done(std::move(result));
           CompareTracks(client, earlier, std::move(*result), std::move(done));

@@ -55,6 +55,13 @@ Result<> AddSubtitles(std::vector<CueList> lists, const BaseTimes& base, AddedTr
   return {};
 }
 
+void AddTiles(const Package& package, const BaseTimes& base, AddedTracks& added) {
+  if (!package.tiles) return;
+  Result<AuxiliaryTrack> track = ReadPackageTiles(*package.tiles, base.unit_times.back());
+  if (!track) return added.warnings.push_back(package.tiles->name + " is left out: " + track.error().message);
+  added.auxiliary_tracks.push_back(std::move(*track));
+}
+
 Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::string& title_name,
                                const proto::TrackLabel& label, const BaseTimes& base) {
   if (const Result<InputFile> file = InputFile::Open(path); !file) return ForwardError(file);
@@ -64,6 +71,7 @@ Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::str
                         .value_or(Package{.renditions = {{.streams = {TrackInput::ForFile(path)}}}});
   if (!package.validity) return ForwardError(package.validity);
   AddedTracks added{.warnings = package.warnings};
+  AddTiles(package, base, added);
   TrackInput& input = package.renditions.front().streams.front();
   const Result<std::optional<MainTrack>> main_track = FindMainTrack(input);
   const bool has_video = main_track && *main_track == MainTrack::kVideo;
@@ -108,6 +116,25 @@ Result<AddedTracks> OpenTracks(const std::filesystem::path& path, const std::str
 AddedFile PlanAddedFile(const std::filesystem::path& path, const std::string& title_name,
                         const proto::TrackLabel& label) {
   return {path.string(), std::bind_front(OpenTracks, path, title_name, label)};
+}
+
+AddedFile PlanAddedDescription(const std::string& name, const proto::MediaDescription& description) {
+  return {name, [description](const BaseTimes& base) -> Result<AddedTracks> {
+            AuxiliaryTrack track = AuxiliaryTrack::FromDescription(description, base.unit_times.back());
+            if (description.has_chapter_list()) {
+              const Result<> fitted = FitChapters(base.unit_times.back(), *track.description.mutable_chapter_list());
+              if (!fitted) return ForwardError(fitted);
+            }
+            return AddedTracks{.auxiliary_tracks = {std::move(track)}};
+          }};
+}
+
+AddedFile PlanAddedTiles(const std::filesystem::path& path) {
+  return {path.string(), [path](const BaseTimes& base) -> Result<AddedTracks> {
+            AddedTracks added;
+            AddTiles(ReadPackage(path).value_or(Package()), base, added);
+            return added;
+          }};
 }
 
 }  // namespace stripecast

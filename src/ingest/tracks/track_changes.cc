@@ -101,6 +101,8 @@ class AddedContent : public IngestContent {
           ComputeOnWorker(context_.loop, [open = file.open_tracks, times = times_] { return open(times); });
       auto source = co_await opening;
       if (!source) co_return NameFile(file, source.error());
+      for (const AuxiliaryTrack& track : source->auxiliary_tracks)
+        request.set_estimated_bytes(request.estimated_bytes() + track.OpenUnits()->EstimateLength());
       for (const TrackSplitterFactory& factory : sources_.emplace_back(std::move(*source)).splitters) {
         SplitterReader& reader = readers_.emplace_back(context_.loop, factory);
         const auto opened = co_await reader.OpenSource(request);
@@ -114,6 +116,7 @@ class AddedContent : public IngestContent {
   Task<proto::PublishIngestRequest> UploadReplicas(IngestAttempt& attempt) override {
     TrackUpload upload(attempt, base_, manifests_);
     auto reader = readers_.begin();
+    std::map<int, const AuxiliaryTrack*> auxiliary_tracks;  // The last of each kind.
     for (size_t index = 0; index < sources_.size(); ++index) {
       const AddedFile& file = request_.files[index];
       std::vector<std::string> warnings = sources_[index].warnings;
@@ -128,8 +131,14 @@ class AddedContent : public IngestContent {
         }
         std::ranges::copy(summary->source.warnings, std::back_inserter(warnings));
       }
+      for (const AuxiliaryTrack& track : sources_[index].auxiliary_tracks)
+        auxiliary_tracks[track.description.auxiliary_case()] = &track;
       upload.QueueSubtitles(sources_[index].subtitles, times_.timeline.duration());
       for (const std::string& warning : warnings) attempt.result().warnings.push_back(file.name + ": " + warning);
+    }
+    for (const auto& entry : auxiliary_tracks) {
+      const auto uploaded = co_await upload.UploadStoredTrack(entry.second->OpenUnits());
+      if (!uploaded) co_return ForwardError(uploaded);
     }
     auto status = co_await upload.FinishUpload();
     if (!status) co_return ForwardError(status);
@@ -157,6 +166,10 @@ class AddedContent : public IngestContent {
 
 Task<TrackChange> AddToRevision(const TitleContext& context, const AddTracksRequest& request,
                                 const proto::TitleLocation& base) {
+  if (request.expected_version != 0 && request.expected_version != base.title().version()) {
+    co_return MakeError(ErrorCode::kFailedPrecondition, "{} has been replaced since version {}; repeat the command",
+                        QuoteText(request.name), request.expected_version);
+  }
   AddedContent content(context, request, base);
   const auto fetched = co_await content.FetchBaseManifests();
   if (!fetched) co_return ForwardError(fetched);

@@ -22,26 +22,9 @@ std::string MakeVideoGraph(const Master::Video& video, std::span<const LadderRun
   // Only frames that are marked as interlaced are changed. A constant rate gives every GOP the same duration.
   std::string graph = fmt::format("[0:{}]bwdif=mode=send_frame:deint=interlaced,fps={}/{}:start_time=0,",
                                   video.stream_index, video.frame_rate_numerator, video.frame_rate_denominator);
-  if (!video.assumed_matrix.empty()) graph += fmt::format("setparams=colorspace={},", video.assumed_matrix);
-  if (!video.assumed_primaries.empty()) graph += fmt::format("setparams=color_primaries={},", video.assumed_primaries);
-  // zscale refuses an odd size with subsampled chroma.
-  if (video.is_high_dynamic_range || video.has_wide_gamut) graph += "crop=2*trunc(iw/2):2*trunc(ih/2):0:0,";
   // The colors are converted once, at the largest size.
-  const std::string size = fmt::format("w={}:h={}", ladder.back().width, ladder.back().height);
-  if (video.is_high_dynamic_range) {
-    graph += fmt::format(
-        "zscale={}:t=linear:npl=203,format=gbrpf32le,zscale=p=bt709,tonemap=mobius:desat=0,"
-        "zscale=t=bt709:m=bt709:r=tv:d=error_diffusion",
-        size);
-  } else if (video.has_wide_gamut) {
-    graph += fmt::format("zscale={}:tin=bt709:t=bt709:p=bt709:m=bt709:r=tv:d=error_diffusion", size);
-  } else {
-    graph += fmt::format("scale={}:in_color_matrix=auto:out_color_matrix=bt709:out_range=tv", size);
-  }
-  graph += fmt::format(
-      ",format=yuv420p,setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:"
-      "colorspace=bt709,sidedata=delete:MASTERING_DISPLAY_METADATA,sidedata=delete:CONTENT_LIGHT_LEVEL,split={}",
-      ladder.size());
+  graph += MakeColorFilters(video, fmt::format("w={}:h={}", ladder.back().width, ladder.back().height));
+  graph += fmt::format(",split={}", ladder.size());
   for (size_t index = 0; index < ladder.size(); ++index) graph += fmt::format("[s{}]", index);
   for (size_t index = 0; const LadderRung& rung : ladder) {
     graph += fmt::format(";[s{0}]scale={1}:{2},setsar=1[v{0}]", index++, rung.width, rung.height);
@@ -119,6 +102,27 @@ std::string AddAudioTracks(const Master& master, const EncodeProfile& profile, A
 }
 
 }  // namespace
+
+std::string MakeColorFilters(const Master::Video& video, std::string_view size) {
+  std::string graph;
+  if (!video.assumed_matrix.empty()) graph += fmt::format("setparams=colorspace={},", video.assumed_matrix);
+  if (!video.assumed_primaries.empty()) graph += fmt::format("setparams=color_primaries={},", video.assumed_primaries);
+  // zscale refuses an odd size with subsampled chroma.
+  if (video.is_high_dynamic_range || video.has_wide_gamut) graph += "crop=2*trunc(iw/2):2*trunc(ih/2):0:0,";
+  if (video.is_high_dynamic_range) {
+    graph += fmt::format(
+        "zscale={}:t=linear:npl=203,format=gbrpf32le,zscale=p=bt709,tonemap=mobius:desat=0,"
+        "zscale=t=bt709:m=bt709:r=tv:d=error_diffusion",
+        size);
+  } else if (video.has_wide_gamut) {
+    graph += fmt::format("zscale={}:tin=bt709:t=bt709:p=bt709:m=bt709:r=tv:d=error_diffusion", size);
+  } else {
+    graph += fmt::format("scale={}:in_color_matrix=auto:out_color_matrix=bt709:out_range=tv", size);
+  }
+  return graph +
+         ",format=yuv420p,setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:"
+         "colorspace=bt709,sidedata=delete:MASTERING_DISPLAY_METADATA,sidedata=delete:CONTENT_LIGHT_LEVEL";
+}
 
 std::vector<LadderRung> PlanLadder(const Master::Video& video, const EncodeProfile& profile) {
   std::vector renditions = profile.renditions;

@@ -17,6 +17,9 @@ struct LadderRung {
 // rendition, the last one has the source's size. Throws if the profile is incomplete.
 std::vector<LadderRung> PlanLadder(const Master::Video& video, const EncodeProfile& profile);
 
+// Returns the filters that convert `video` to 8-bit BT.709. `size` has the scaler's options w and h.
+std::string MakeColorFilters(const Master::Video& video, std::string_view size);
+
 // The names of an encode's files in its working directory.
 std::string GetRenditionFileName(size_t rung_index);
 std::string GetSubtitleFileName(size_t subtitles_index);

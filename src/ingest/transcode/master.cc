@@ -25,24 +25,16 @@ Master::Video DescribeVideo(AVFormatContext& context, AVStream& stream) {
     ThrowError("{} has no picture size or frame rate", DescribeStream(stream));
   frame_rate = av_div_q(frame_rate, {static_cast<int>(std::ceil(av_q2d(frame_rate) / kMaxFrameRate)), 1});
   const AVRational pixel_aspect = av_guess_sample_aspect_ratio(&context, &stream, nullptr);
-  Master::Video video{
-      .stream_index = stream.index,
-      .width = codec.width * (pixel_aspect.num > 0 ? av_q2d(pixel_aspect) : 1),
-      .height = static_cast<double>(codec.height),
-      .frame_rate_numerator = frame_rate.num,
-      .frame_rate_denominator = frame_rate.den,
-      .is_high_dynamic_range = codec.color_trc == AVCOL_TRC_SMPTE2084 || codec.color_trc == AVCOL_TRC_ARIB_STD_B67,
-      .has_wide_gamut = codec.color_primaries == AVCOL_PRI_BT2020 || codec.color_primaries == AVCOL_PRI_SMPTE431 ||
-                        codec.color_primaries == AVCOL_PRI_SMPTE432};
-  const bool has_primaries = codec.color_primaries != AVCOL_PRI_UNSPECIFIED;
-  if (video.is_high_dynamic_range && !has_primaries) video.assumed_primaries = "bt2020";
-  if (codec.color_space == AVCOL_SPC_UNSPECIFIED) {
-    if (has_primaries ? codec.color_primaries == AVCOL_PRI_BT2020 : video.is_high_dynamic_range) {
-      video.assumed_matrix = "bt2020nc";
-    } else if (video.is_high_dynamic_range || video.has_wide_gamut || codec.height > kMaxStandardDefinitionHeight) {
-      video.assumed_matrix = "bt709";  // The scaler would assume the matrix of standard definition.
-    }
-  }
+  Master::Video video{.stream_index = stream.index,
+                      .width = codec.width * (pixel_aspect.num > 0 ? av_q2d(pixel_aspect) : 1),
+                      .height = static_cast<double>(codec.height),
+                      .frame_rate_numerator = frame_rate.num,
+                      .frame_rate_denominator = frame_rate.den};
+  proto::ColorDescription color;
+  color.set_primaries(codec.color_primaries);
+  color.set_transfer(codec.color_trc);
+  color.set_matrix(codec.color_space);
+  DescribeColors(color, codec.height, video);
   const auto* matrix =
       reinterpret_cast<const int32_t*>(av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr));
   if (matrix != nullptr && std::lround(av_display_rotation_get(matrix)) % 180 != 0)
@@ -107,6 +99,23 @@ void AddMixes(std::span<const AVStream* const> streams, Master& master) {
 }
 
 }  // namespace
+
+void DescribeColors(const std::optional<proto::ColorDescription>& color, int height, Master::Video& video) {
+  // FFmpeg's constants are the code points of ITU-T H.273.
+  const auto primaries = color ? static_cast<AVColorPrimaries>(color->primaries()) : AVCOL_PRI_UNSPECIFIED;
+  video.is_high_dynamic_range =
+      color && (color->transfer() == AVCOL_TRC_SMPTE2084 || color->transfer() == AVCOL_TRC_ARIB_STD_B67);
+  video.has_wide_gamut =
+      primaries == AVCOL_PRI_BT2020 || primaries == AVCOL_PRI_SMPTE431 || primaries == AVCOL_PRI_SMPTE432;
+  const bool has_primaries = primaries != AVCOL_PRI_UNSPECIFIED;
+  if (video.is_high_dynamic_range && !has_primaries) video.assumed_primaries = "bt2020";
+  if (color && color->matrix() != AVCOL_SPC_UNSPECIFIED) return;
+  if (has_primaries ? primaries == AVCOL_PRI_BT2020 : video.is_high_dynamic_range) {
+    video.assumed_matrix = "bt2020nc";
+  } else if (video.is_high_dynamic_range || video.has_wide_gamut || height > kMaxStandardDefinitionHeight) {
+    video.assumed_matrix = "bt709";  // The scaler would assume the matrix of standard definition.
+  }
+}
 
 Master ProbeMaster(const std::filesystem::path& path) {
   const auto demuxer = GetValueOrThrow(Demuxer::Open(GetValueOrThrow(InputFile::Open(path))));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,9 @@ struct Master {
   std::vector<Subtitles> subtitles;
   std::vector<std::string> warnings;  // About streams that are left out, and about assumptions.
 };
+
+// Sets the fields of `video` that concern colors. `height` is that of the coded picture.
+void DescribeColors(const std::optional<proto::ColorDescription>& color, int height, Master::Video& video);
 
 // Throws if the file has no video that can be decoded.
 Master ProbeMaster(const std::filesystem::path& path);

@@ -4,7 +4,7 @@
 #include "ingest/upload/track_upload.h"
 #include "ingest/upload/unit_pipeline.h"
 #include "io/loop_tasks.h"
-#include "protocol/title_tracks.h"
+#include "protocol/auxiliary_kinds.h"
 
 namespace stripecast {
 namespace {
@@ -138,7 +138,7 @@ class SourceContent : public IngestContent {
       return std::ranges::count(tracks, proto::TrackInfo::SUBTITLES, &proto::TrackInfo::kind);
     };
     if (!attempt.result().has_saved_manifest && GetCurrentRevision(damaged).revision() == 1 &&
-        count_subtitles(damaged.tracks()) == 0) {
+        count_subtitles(damaged.tracks()) == 0 && ListAuxiliaryKinds(damaged).empty()) {
       request.set_superseded_version(damaged.version());
     }
     co_return request;

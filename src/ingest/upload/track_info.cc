@@ -26,6 +26,14 @@ proto::MediaDescription ParseMediaDescription(const Manifest& manifest) {
   return description;
 }
 
+proto::TrackInfo::Kind GetAuxiliaryKind(const proto::MediaDescription& description) {
+  if (description.has_image_tiles()) return proto::TrackInfo::THUMBNAILS;
+  if (description.has_iframes()) return proto::TrackInfo::IFRAMES;
+  if (description.has_chapter_list()) return proto::TrackInfo::CHAPTERS;
+  if (description.has_poster()) return proto::TrackInfo::POSTER;
+  return description.has_metadata() ? proto::TrackInfo::METADATA : proto::TrackInfo::VIDEO;
+}
+
 proto::TrackInfo SummarizeTrack(const Manifest& manifest, ErasureScheme scheme) {
   proto::TrackInfo info;
   *info.mutable_storage() = SummarizeRendition(manifest, scheme);
@@ -46,6 +54,8 @@ proto::TrackInfo SummarizeTrack(const Manifest& manifest, ErasureScheme scheme) 
   } else if (!description.subtitles().empty()) {
     info.set_kind(proto::TrackInfo::SUBTITLES);
     label = description.subtitles(0).label();
+  } else {
+    info.set_kind(GetAuxiliaryKind(description));
   }
   info.set_language(ConvertLabelText(label.language()));
   info.set_name(ConvertLabelText(label.name()));

@@ -7,6 +7,8 @@ namespace stripecast {
 
 // Returns the media description of a stored part, or an empty one if it is malformed.
 proto::MediaDescription ParseMediaDescription(const Manifest& manifest);
+// Returns VIDEO unless `description` is that of an auxiliary track.
+proto::TrackInfo::Kind GetAuxiliaryKind(const proto::MediaDescription& description);
 // Returns the catalog's entry for the track with `manifest`, which is striped with `scheme`.
 proto::TrackInfo SummarizeTrack(const Manifest& manifest, ErasureScheme scheme);
 

@@ -22,7 +22,7 @@ class TrackUpload {
   Task<SplitSummary> UploadSource(TrackReader& reader, std::string source_sha256 = "");
   // `tracks` are those of one source. Their units last for `duration`.
   void QueueSubtitles(std::vector<proto::SubtitleTrack> tracks, Duration duration);
-  // Uploads a track that was stored before.
+  // Uploads a track whose units need no conversion: one that was stored before, or an auxiliary one.
   Task<> UploadStoredTrack(std::shared_ptr<UnitSource> source);
   // Call it once, last. It uploads the subtitles, which are thus the last tracks, and prepares all replicas.
   Task<> FinishUpload();

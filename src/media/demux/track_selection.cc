@@ -68,7 +68,8 @@ Result<std::vector<const AVStream*>> TrackSelection::FindMainStreams(const Demux
     }
   }
   if (needs_video) return MakeError(ErrorCode::kInvalidArgument, "the file has no video stream");
-  if (demuxer.context().nb_chapters > 0) ReportOmission("the chapter list", "a title has no chapters");
+  if (demuxer.context().nb_chapters > 0)
+    ReportOmission("the chapter list", "it is saved only if the option --chapters names this file");
   return streams;
 }
 

@@ -12,6 +12,7 @@
 #include "media/mp4/sample_entry.h"
 #include "media/track_roles.h"
 #include "packaging/codec_string.h"
+#include "packaging/previews.h"
 #include "packaging/track_attributes.h"
 
 namespace stripecast {
@@ -204,7 +205,9 @@ std::string FormatVideoSet(const Presentation& presentation, std::string_view ba
                                      FormatVideoAttributes(presentation.GetMedia(index)),
                                      has_one_key ? "" : format_protection(index));
   }
-  return FormatAdaptationSet("video/mp4", FormatVideoSetAttributes(presentation, indexes), children);
+  const bool has_trick_mode = presentation.iframes && indexes.front() == presentation.ListRenditions().front();
+  const std::string id = has_trick_mode ? fmt::format(" id=\"{}\"", kMainVideoSetId) : "";
+  return FormatAdaptationSet("video/mp4", id + FormatVideoSetAttributes(presentation, indexes), children);
 }
 
 std::string FormatAudioSet(const Presentation& presentation, std::string_view base_url, const TrackChoice& choice) {
@@ -246,6 +249,7 @@ std::string WriteDashManifest(const Presentation& presentation, std::string_view
   }
   for (const TrackChoice& choice : ListSubtitleChoices(presentation))
     sets += FormatSubtitleSet(presentation, base_url, choice);
+  sets += FormatPreviewSets(presentation, base_url);
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
 <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013"
      xmlns:scte214="urn:scte:dash:scte214-extensions" type="static"

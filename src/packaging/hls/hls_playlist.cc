@@ -8,6 +8,7 @@
 #include "media/track_roles.h"
 #include "packaging/codec_string.h"
 #include "packaging/hls/key_tags.h"
+#include "packaging/previews.h"
 #include "packaging/track_attributes.h"
 
 namespace stripecast {
@@ -191,7 +192,7 @@ std::string WriteMasterPlaylist(const Presentation& presentation, std::string_vi
       text += fmt::format("{}{}playlist.m3u8\n", base_url, presentation.GetTrackDirectory({index, kVideoTrack}));
     }
   }
-  return text;
+  return text + FormatPreviewTags(presentation, base_url);
 }
 
 std::string WriteMediaPlaylist(const Presentation& presentation, TrackLocation location, SegmentNaming naming) {

@@ -1,21 +1,24 @@
-"""The packaged alert rules, in a real Prometheus that scrapes a cluster."""
+"""The packaged alert rules and Grafana dashboard, in a real Prometheus that scrapes a cluster."""
 
 import json
 import re
 import subprocess
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 import pytest
 
 from tests.support.fixture_types import MakeFilm
+from tests.support.hls_client import ingest_film
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import REPOSITORY
 from tests.support.stream_records import get_metrics_url
 
 RULE_FILE = REPOSITORY / "packaging" / "prometheus" / "alerts.yml"
+GRAFANA_FILE = REPOSITORY / "packaging" / "grafana" / "stripecast.json"
 
 
 @pytest.fixture
@@ -86,3 +89,23 @@ def test_alert_fires_for_a_stalled_viewer(cluster: LocalCluster, prometheus_url:
     for slot in range(3):
         cluster.kill_node(0, slot)
     wait_until(is_firing, "StripecastViewersStalling fires", 60)
+
+
+def test_every_grafana_query_has_data(cluster: LocalCluster, prometheus_url: str, make_film: MakeFilm) -> None:
+    def run_query(expression: str, machine: str = ".*") -> list[float]:
+        query = expression.replace("$__rate_interval", "2m").replace("$machine", machine)
+        response = cluster.request("GET", f"{prometheus_url}/api/v1/query?{urlencode({'query': query})}", role=None)
+        assert response.status == 200, (query, response.json)
+        return [float(series["value"][1]) for series in response.json["data"]["result"]]
+
+    dashboard = json.loads(GRAFANA_FILE.read_text())
+    queries = {panel["title"]: [t["expr"] for t in panel.get("targets", [])] for panel in dashboard["panels"]}
+    machine_metric = re.findall(r"label_values\((\w+), machine\)", dashboard["templating"]["list"][1]["query"])[0]
+    ingest_film(cluster, make_film())
+    for query in (f'{machine_metric}{{machine!=""}}', *(query for panel in queries.values() for query in panel)):
+        wait_until(partial(run_query, query), f"{query} has a result", 60)
+
+    name = cluster.get_node(0, 0)["machine"]
+    wait_until(lambda: len(run_query(queries["Used space by disk"][0], name)) == 1, "the machine's disk is listed", 60)
+    cluster.kill_node(0, 0)
+    wait_until(lambda: run_query(queries["Machines down"][0]) == [1], "the machine counts as down", 60)

@@ -8,6 +8,7 @@
 #include "base/quote.h"
 #include "media/demux/package/dash_segments.h"
 #include "media/demux/package/key_systems.h"
+#include "media/mp4/movie.h"
 #include "media/track_roles.h"
 
 namespace stripecast {
@@ -121,12 +122,40 @@ XmlElement FindMainVideo(std::vector<XmlElement> sets) {
   return main_set == sets.end() ? XmlElement({}) : *main_set;
 }
 
+// DASH-IF IOP 4.3, section 6.2.6. The representation's size is that of the whole grid.
+PackageTiles ReadTiles(const XmlElement& representation, const std::string& base_uri, PeriodTimes times,
+                       PackageBuilder& builder) {
+  PackageTiles tiles{.images = ListDashSegments(representation, base_uri, times, builder).ranges};
+  const auto [column_count, row_count] =
+      builder.ParseSize(representation.MergeChildren("EssentialProperty").GetAttribute("value", "1x1"));
+  const auto [width, height] =
+      builder.ParseSize(representation.GetAttribute("width") + "x" + representation.GetAttribute("height"));
+  tiles.layout.set_column_count(column_count);
+  tiles.layout.set_row_count(row_count);
+  tiles.layout.set_width(width / column_count);
+  tiles.layout.set_height(height / row_count);
+  // The only image of a short title covers more than the period.
+  const XmlElement addressing = representation.MergeChildren("SegmentTemplate");
+  const int64_t timescale =
+      std::clamp<int64_t>(builder.ParseInteger(addressing.GetAttribute("timescale", "1")), 1, UINT32_MAX);
+  const int64_t ticks = builder.ParseInteger(addressing.GetAttribute("duration", "0"));
+  tiles.layout.set_image_duration_us(ConvertTicksToDuration(ticks, static_cast<uint32_t>(timescale)).count());
+  if (times.has_other_periods)
+    builder.Fail("the thumbnails of several periods cannot be joined; generate them with --thumbnails");
+  return tiles;
+}
+
 void ReadAdaptationSet(const XmlElement& set, const XmlElement& main_video, const std::string& base_uri,
                        PeriodTimes times, PackageBuilder& builder, PeriodInputs& inputs) {
   std::map<std::string, std::vector<Representation>> representations_by_type;
   for (const XmlElement& child : set.ListChildren("Representation")) {
     const XmlElement element = child.InheritFrom(set);
     std::string type = GetContentType(element);
+    if (type == "image") {
+      builder.AddTiles(fmt::format("representation {}", QuoteText(element.GetAttribute("id"))),
+                       [&] { return ReadTiles(element, ResolveBaseUri(base_uri, child), times, builder); });
+      continue;
+    }
     if (type == "video" && builder.has_current_rules() && HasOtherPictures(set, main_video)) type.clear();
     representations_by_type[type].push_back(
         {{fmt::format("representation {}", QuoteText(element.GetAttribute("id"))),
@@ -231,7 +260,7 @@ void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
   if (mpd.GetAttribute("type") == "dynamic") builder.Fail("the MPD is dynamic, so the title is live or incomplete");
   const std::vector<XmlElement> periods = mpd.ListChildren("Period");
   PeriodInputs inputs;
-  PeriodTimes times;
+  PeriodTimes times{.has_other_periods = periods.size() > 1};
   const auto get_time = [&](const XmlElement& element, const char* name, Duration default_value) {
     return element.GetAttribute(name).empty() ? default_value : ParseDuration(element.GetAttribute(name), builder);
   };

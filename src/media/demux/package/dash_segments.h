@@ -8,6 +8,7 @@ namespace stripecast {
 struct PeriodTimes {
   Duration start_time{};
   Duration duration{};
+  bool has_other_periods = false;
 };
 
 // Returns the init segment and the media segments of `representation`, which inherits from its adaptation set and

@@ -117,6 +117,11 @@ class HlsReader {
     for (const auto& [name, value] : SplitLines(text)) {
       if (name == "#EXT-X-MEDIA") media_tags.push_back(ParseAttributes(value));
       if (name == "#EXT-X-STREAM-INF") variant = ParseAttributes(value);
+      if (name == "#EXT-X-IMAGE-STREAM-INF") {
+        Attributes stream = ParseAttributes(value);
+        builder_.AddTiles("the playlist " + QuoteText(stream["URI"]), [&] { return ReadTiles(stream); });
+        continue;
+      }
       if (name.ends_with("-STREAM-INF") || name == "#EXT-X-MEDIA") unused_uris_.insert(ParseAttributes(value)["URI"]);
       if (!name.empty()) continue;
       unused_uris_.insert(value);
@@ -155,6 +160,30 @@ class HlsReader {
   }
 
   void AddRendition(MediaInput rendition) { builder_.package().renditions.push_back(std::move(rendition)); }
+
+  // Follows Roku's Image Media Playlist, version 0.4. Without EXT-X-TILES, each image is one thumbnail.
+  PackageTiles ReadTiles(Attributes& stream) {
+    const std::string text = builder_.is_full() ? "" : builder_.ReadManifest(builder_.AddFile(stream["URI"]));
+    const TrackInput input = ReadMediaPlaylist(stream["URI"], text);
+    PackageTiles tiles{.images = input.parts.empty() ? ShareRanges({}) : input.parts.front().ranges};
+    std::set<std::string> grid_tags;
+    for (const auto& [name, value] : SplitLines(text)) {
+      if (name == "#EXT-X-TILES") grid_tags.insert(value);
+    }
+    if (input.parts.size() > 1 || grid_tags.size() > 1)
+      builder_.Fail("it has a discontinuity or several layouts; generate thumbnails with --thumbnails");
+    Attributes grid = ParseAttributes(grid_tags.empty() ? "LAYOUT=1x1,DURATION=0" : *grid_tags.begin());
+    const auto [width, height] = builder_.ParseSize(grid_tags.empty() ? stream["RESOLUTION"] : grid["RESOLUTION"]);
+    const auto [column_count, row_count] = builder_.ParseSize(grid["LAYOUT"]);
+    tiles.layout.set_width(width);
+    tiles.layout.set_height(height);
+    tiles.layout.set_column_count(column_count);
+    tiles.layout.set_row_count(row_count);
+    // DURATION is rounded, so only a single image needs it.
+    const double duration_s = ToSeconds(builder_.ParseSeconds(grid["DURATION"])) * column_count * row_count;
+    if (tiles.images->size() == 1) tiles.layout.set_image_duration_us(FromSeconds(std::min(duration_s, 1e6)).count());
+    return tiles;
+  }
 
   // Its files belong to the package, but its faults do not matter.
   void OmitPlaylist(const std::string& uri) {

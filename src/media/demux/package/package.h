@@ -6,12 +6,20 @@
 
 namespace stripecast {
 
+// The thumbnails of a package.
+struct PackageTiles {
+  std::string name;          // For messages.
+  proto::ImageTiles layout;  // Without `content_type`.
+  SharedRanges images;
+};
+
 // A title that is packaged as HLS or DASH.
 struct Package {
   Result<> validity;                   // The first reason why it cannot be saved.
   std::vector<MediaInput> renditions;  // Complete only if it is valid.
   std::set<std::string> files;         // All that the manifest refers to, also if it is invalid; lexically normal.
   std::vector<std::string> warnings;   // What the renditions leave out.
+  std::optional<PackageTiles> tiles;
 };
 
 // The rules of 0.2.0 serve only to compute the source hashes of its titles. It took every video as a rendition, joined

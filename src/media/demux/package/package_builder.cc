@@ -1,6 +1,7 @@
 #include "media/demux/package/package_builder.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <boost/url/pct_string_view.hpp>
 
@@ -63,6 +64,47 @@ std::string PackageBuilder::ReadManifest(const fs::path& path) {
   if (!bytes) Fail("{}: {}", path.filename().string(), bytes.error().message);
   Fail("{} is larger than {} MiB", path.filename().string(), kMaxManifestSize >> 20);
   return "";
+}
+
+void PackageBuilder::AddTiles(const std::string& name, const std::function<PackageTiles()>& read_tiles) {
+  constexpr Duration kTolerance = 10ms;
+  constexpr int64_t kMaxGridSize = 10'000;
+  const Result<> validity = std::exchange(package_.validity, {});
+  PackageTiles tiles = read_tiles();
+  tiles.name = name;
+  proto::ImageTiles& layout = tiles.layout;
+  const std::vector<FileRange>& images = *tiles.images;
+  if (layout.image_duration_us() == 0 && !images.empty()) layout.set_image_duration_us(images.front().duration.count());
+  const Duration duration(layout.image_duration_us());
+  const auto is_regular = [&](const FileRange& image) {
+    return std::chrono::abs(image.duration - duration) <= kTolerance;
+  };
+  const int64_t grid_size = int64_t{layout.column_count()} * layout.row_count();
+  if (layout.width() == 0 || layout.height() == 0 || grid_size > kMaxGridSize)
+    Fail("its grid of {}x{} thumbnails does not fit its images", layout.column_count(), layout.row_count());
+  if (images.empty() || duration < 100ms * grid_size || duration > 24h ||
+      !std::all_of(images.begin(), images.end() - 1, is_regular))
+    Fail("its images must have one duration, with at least 0.1 s for each thumbnail");
+  const Result<> fault = package_.validity;
+  if (!is_full() || !validity) package_.validity = validity;
+  if (!fault) return package_.warnings.push_back(fmt::format("{} is left out: {}", name, fault.error().message));
+  if (!package_.tiles) {
+    package_.tiles = std::move(tiles);
+    return;
+  }
+  if (layout.width() > package_.tiles->layout.width()) std::swap(tiles, *package_.tiles);
+  package_.warnings.push_back(tiles.name + " is left out: a title keeps only the largest thumbnails");
+}
+
+std::pair<uint32_t, uint32_t> PackageBuilder::ParseSize(const std::string& text) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, absl::ByAnyChar("xX"));
+  std::pair<uint32_t, uint32_t> size;
+  if (absl::SimpleAtoi(fields.first, &size.first) && absl::SimpleAtoi(fields.second, &size.second) &&
+      std::min(size.first, size.second) > 0 && std::max(size.first, size.second) <= UINT16_MAX) {
+    return size;
+  }
+  Fail("the manifest has {} where it needs a size such as 5x4", QuoteText(text));
+  return {1, 1};
 }
 
 int64_t PackageBuilder::ParseInteger(const std::string& text) {

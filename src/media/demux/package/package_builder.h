@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "media/demux/package/package.h"
 
 namespace stripecast {
@@ -28,6 +30,11 @@ class PackageBuilder {
   std::filesystem::path AddFile(const std::string& uri);
   // Returns an empty string after a failure.
   std::string ReadManifest(const std::filesystem::path& path);
+  // Runs `read_tiles`, whose faults only cause a warning, and keeps the largest valid thumbnails. If the result has no
+  // `image_duration_us`, that is the duration of its first image.
+  void AddTiles(const std::string& name, const std::function<PackageTiles()>& read_tiles);
+  // Parses "WIDTHxHEIGHT". Fails and returns ones unless both are from 1 to 65,535.
+  std::pair<uint32_t, uint32_t> ParseSize(const std::string& text);
   // Both fail and return 0 unless `text` is a number that is not negative and far from overflowing.
   int64_t ParseInteger(const std::string& text);
   Duration ParseSeconds(const std::string& text);
