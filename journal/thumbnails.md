@@ -27,7 +27,13 @@ the nodes for each keyframe, so 8x trick play would cost eight streams. It would
 
 Only keyframes are decoded if they are at most 2.5 s apart. Otherwise a thumbnail could be a whole long GOP early, so all frames are.
 
-MEASUREMENTS
+CPU seconds of the command and FFmpeg, for 720p H.264 at 1.5 Mbit/s. Each is one run on a busy host, so wall times are left out.
+
+| Title | `ingest` | `tracks add --thumbnails` | Tiles | I-frames |
+|---|---|---|---|---|
+| 10 min, 2 s GOPs: keyframes only | 0.4 | 2.5 | 0.8 MiB | 1.7 MiB |
+| 10 min, 10 s GOPs: all frames | 0.5 | 14.5 | 0.8 MiB | 1.7 MiB |
+| 2 h, 2 s GOPs | 3.9 | 21.8 | 1.7 MiB | 19.8 MiB |
 
 ## What went wrong
 
