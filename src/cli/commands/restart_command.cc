@@ -173,6 +173,9 @@ class RestartCommand {
   // Throws if a process of another machine has restarted, or one of this machine for a second time.
   void CheckNoOtherRestart(const RestartPlan& plan, bool has_machine_returned) {
     for (const auto& [label, instance_id] : plan.GetRunningIds()) {
+      // After a failover of this client, another head-end may still report the earlier process.
+      const auto previous = progress_.previous_ids.find(label);
+      if (previous != progress_.previous_ids.end() && previous->second == instance_id) continue;
       const auto known = running_ids_.find(label);
       if (known != running_ids_.end() && known->second != instance_id) {
         ThrowError("{} has restarted {}", label,

@@ -12,8 +12,8 @@ from tests.support.programs import REPOSITORY, make_command
 
 # Records its arguments and the nodes that are in maintenance, and restarts the named processes. While the file
 # "broken" has the machine's name, it only stops them, and fails.
-RESTART_SCRIPT = """
-import json, os, sys
+RESTART_SCRIPT = f"import sys; sys.path.insert(0, {str(REPOSITORY)!r})" + """
+import json, os
 from pathlib import Path
 from tests.support.local_cluster import LocalCluster
 cluster, machine = LocalCluster(Path(sys.argv[1])), os.environ["STRIPECAST_MACHINE"]
@@ -48,8 +48,7 @@ def test_restart_stops_at_a_failure_and_continues_there(start_cluster: StartClus
     previous_ids = list_process_ids(cluster, names)
     plan = json.loads(run_restart(cluster, "--json", "--dry-run", "--", "false").stdout)
     assert [step["machine"] for step in plan] == machines
-    script = f"import sys; sys.path.insert(0, {str(REPOSITORY)!r})\n{RESTART_SCRIPT}"
-    command = ["--", sys.executable, "-c", script, cluster.directory, "root@{}", "[a,b] $HOME; *", "--json"]
+    command = ["--", sys.executable, "-c", RESTART_SCRIPT, cluster.directory, "root@{}", "[a,b] $HOME; *", "--json"]
 
     (cluster.directory / "broken").write_text(holders[1])
     result = run_restart(cluster, *command)
@@ -74,6 +73,13 @@ def test_restart_stops_at_a_failure_and_continues_there(start_cluster: StartClus
     assert not any(node["maintenance_remaining_s"] for node in nodes)
     assert list_process_ids(cluster, names).isdisjoint(previous_ids | {None})
     assert not (cluster.directory / "restart.json").exists()
+
+
+def test_restart_stops_if_the_command_restarts_another_machine(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=0)
+    script = f"import os; os.environ['STRIPECAST_NODES'] = 'node-2'\n{RESTART_SCRIPT}"
+    result = run_restart(cluster, "--", sys.executable, "-c", script, cluster.directory)
+    assert "stopped at machine headend-0: node node-2 has restarted too" in result.stderr and result.returncode == 1
 
 
 def test_restart_needs_full_redundancy_and_a_real_restart(start_cluster: StartCluster, tmp_path: Path) -> None:
