@@ -67,7 +67,7 @@ It cost those seeds up to 3.8% of their viewers, and `flash_crowd.json` none.
 ### Capacity
 
 For a group of `N` nodes, four limits apply. The first two apply to links and to disks separately, and
-`stripecast size` computes them. `C` is `N - reserved_faults` times the weakest node's `disk_mib_s`, or
+`stripecast size` computes them. `C` is `N - reserved_faults` times the weakest node's disk rate [for the mean read](disk-read-cost.md), or
 its `link_mbit`, less 0.3 for heartbeats, times 0.95 for protocol overhead. A stream below 1 Mbit/s also costs up to 10 kbit/s for its control packets.
 
 A stream costs its mean bitrate times the group's work for each unit played with `reserved_faults` slots lost. For 7+1:

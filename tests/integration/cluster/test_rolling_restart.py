@@ -12,7 +12,9 @@ from tests.support.programs import REPOSITORY, make_command
 
 # Records its arguments and the nodes that are in maintenance, and restarts the named processes. While the file
 # "broken" has the machine's name, it only stops them, and fails.
-RESTART_SCRIPT = f"import sys; sys.path.insert(0, {str(REPOSITORY)!r})" + """
+RESTART_SCRIPT = (
+    f"import sys; sys.path.insert(0, {str(REPOSITORY)!r})"
+    + """
 import json, os
 from pathlib import Path
 from tests.support.local_cluster import LocalCluster
@@ -27,6 +29,7 @@ if broken_path.exists() and broken_path.read_text() == machine:
     sys.exit(3)
 cluster.start_processes(*names)
 """
+)
 
 
 def run_restart(cluster: LocalCluster, *arguments: object) -> subprocess.CompletedProcess[str]:
