@@ -102,6 +102,69 @@ The final build then ran alternately with the one before all of these changes, o
 The stall did not return, which does not prove its cause. The changes gain nothing for each CPU-second at this size, and admit 3 to 6% more viewers in the two undisturbed pairs. Both builds are below the 0.63 that 0.3.0 reached on the earlier machine;
 0.3.0 did not run on this one, so a regression is not excluded.
 
+## The second round
+
+Method as above, with `direct_cpu_benchmark.json` shortened to 56 s and 20 titles, on 16 cores beside builds. `perf record --call-graph dwarf` attributed the servers' own code to causes, which the first round had not done.
+Thousandths of a core before any change, for 8 Gbit/s, 2,000 unit requests, 1,000 reports and 11 starts a second:
+
+| Cause | Cost | Of which |
+|---|---|---|
+| The bytes | 650 | Reads 200, checksums 25, AES-GCM 115, sends and software interrupts 310 |
+| Gateways | 315 | Sends 45, wakeups 40, handshakes 30, tokens 25, JSON 25, the copies of a report for eight nodes 15 |
+| The nodes' handshakes: 14 for each start | 100 | 70 in OpenSSL 3.0, although the load's sessions resume. A key generation is 9 |
+| Reports at the nodes, with their log | 120 | About half in searches of trees that are in no cache |
+| Unit requests, before their read | 130 | The search for the next reader of a reconstruction 21, the ticket 19, the URL 17, the response's head 14, `TCP_INFO` 17 |
+| The nodes' wakeups | 65 | |
+| Polls, heartbeats and starts | 140 | Half on the head-end |
+
+Seven nodes of one group ran different builds at the same time, once. The commit "Find streams by hash, and parse and verify a request with fewer copies" has the first row's changes.
+
+| Change | One node; its own code | Kept |
+|---|---|---|
+| None | 197, 208; 57, 61 | |
+| Hash tables for records, attachments, holds, watches and followers; the readers of a reconstruction in an array, with one clock reading; the HMAC keeps its key, and a credential is not encoded again; a URL is decoded once | 185; 47 | Yes |
+| And viewers' sockets are polled every 38 ms | 187; 50 | No |
+| Or 87 wakeups a second | 183; 47 | No: it lengthens every step of a start |
+| Or jemalloc's thread cache up to 2 MiB | 181; 50 | No: within the noise, and each I/O thread would keep units |
+| Or `thp:always` | 181; 48, and 10 MiB more | No |
+
+So a node gains 9%, and all servers about 7%. The parts of that commit were not run alone. By their samples, as shares of a node, the searches for streams fell from 5.2 to 2.0% and that for a reader from 1.4 to 0.3%.
+No function of the nodes' own code now has over 0.7%.
+
+| Gateways, for 1,000 reports a second | Cost | Kept |
+|---|---|---|
+| One worker thread instead of four; separate runs | 175 against 263 | No. A link of 10 Gbit/s needs four, and a playback cannot change its thread when the load rises. A gateway for reports alone can set `worker_threads = 1` |
+| Polls every 57 ms instead of 19; side by side | 139 against 163 for each gateway | No: 3% of all servers, for up to 0.1 s more in each seek through a gateway |
+
+**Wrong guesses.** I expected larger batches to halve the cost of cold code, as the first deferral had. The misses are mostly on each connection's and each stream's *data*, which no batch shares.
+
+**Not built,** because each changes the loader's failover or the path of positions. The first two together might reach 1.3 to 1.4 times nginx:
+
+| Option | Estimate from the profile | Obstacle |
+|---|---|---|
+| Audio in the response of its video, which also leaves one connection to each node | 150 | Players request the two independently, so a loader would have to withhold an audio request for a video request that may not come. The load model would gain more than a browser |
+| Positions in the unit requests | 250 | A node gets one request in eight, so it must forward to a quorum. A player with a long buffer requests nothing for minutes, and needs the reports anyway |
+| A report goes to a rotating quorum, as a library viewer's does | 35 | |
+
+### Library viewers at full size
+
+One run each with `perf`, shortened to 125 and 135 s, on an idle 32-core machine **without AVX-512**. intel-ipsec-mb 1.3 uses VAES only with it, so the cipher costs three times as much there. Cores, about 15 s after the kill:
+
+| | `one_group_peak`, 12,000 viewers | `evening_peak`, with rebuilds |
+|---|---|---|
+| AES-GCM; checksums and XOR | 2.5; 0.7 | 2.9; 0.9 |
+| Reads; sends and software interrupts | 1.2; 4.9 | 1.7; 4.4 |
+| All other work of the nodes | 3.3 | 5.4 |
+| Head-ends and etcd | 0.5 | 1.0 |
+| The load | 8.6 | 8.3 |
+| Idle | 9.7 | 7.0 |
+
+Bytes take 74% of the nodes in the first, so without any other work they would reach about 1.35 times their figure, and not 1.4.
+
+A start in `one_group_peak` waits about 0.25 s for its admission and 0.15 s for its first unit, at the median, in every period with over 100 starts a second; in calmer ones 0.06 and 0.04 s. The kill does not change that.
+The cause is not traced. Candidates are the two syncs on a disk that seven nodes share, and loops that run inline work for up to 20 ms. In `evening_peak`, starts take 0.15 s at p99 until a fault, and over 1 s only
+in the 5 s after the pause, the kill and the second burst of seeks.
+
 ## What stands in the way
 
 - For library viewers, 0.70 of a node's 1.03 cores are copies, the cipher and the emulated network. 1.4 times 0.3.0 leaves about 0.1 for all the rest, which now takes 0.33.

@@ -157,6 +157,12 @@ A library viewer's start is thus 16% dearer than in 0.3.0, which had no shard to
 In the simulator, where CPU time is free, one group of `evening_peak.json` with its pause, its dead node and both bursts had starts of 0.17 s and seeks of 0.13 s at p99. It had three times the starts, and no restart of a head-end.
 The protocol and the links thus fit the bounds of 0.25 s. The rest is probably the wait for a core, as the scenario keeps 29 of 32 busy; no real run was made to confirm that.
 
+### A profile of library starts
+
+`tools.benchmark.starts` at 15 starts a second, on two cores of a busy host, with call graphs: the nodes spent 6.2 ms of each start in their eight full handshakes, and the head-end 0.8 ms in its one. That alone is half of 0.3.0's whole start, so
+**half is out of reach while a viewer connects to every node with OpenSSL 3.0.** Key generation and the signature are a sixth of a handshake; most of the rest is the library's lookups of algorithms and its allocations.
+The hash tables of [the second round on delivery](server-cpu-time.md#the-second-round) do not change a start.
+
 ## What remains, in the order of the expected gain
 
 None of these was tried.
