@@ -149,15 +149,20 @@ TEST_F(MoveTest, ExpectedFailureALastingShortfallAttractsNoNewStreams) {
   for (int index = 0; index < 60; ++index) StartPlayer(1e7, 3000, 1s * index);
   PrepareReplicas(cluster_, *backend_, "film", 2);
   for (SimulatedServer* node : cluster_.ListSlotHolders(origin_)) node->host().link_mbit = 2;
+  const auto count_starts_in_origin = [this] {
+    int count = 0;
+    for (int index = 0; index < 20; ++index) count += AdmitStream().value().group.group() == origin_ ? 1 : 0;
+    return count;
+  };
   world_.RunFor(30s);
-  EXPECT_NE(AdmitStream().value().group.group(), origin_);
+  EXPECT_EQ(count_starts_in_origin(), 0);
   // Other groups then have the title's remaining viewers.
   for (Player& player : players_) {
     if (player.events.move_count == 0) player.process.Kill();
   }
   world_.RunFor(90s);
-  const GroupIndex chosen_group = AdmitStream().value().group.group();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(chosen_group, origin_), "chosen_group");
+  const int start_count = count_starts_in_origin();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start_count, 0), "start_count");
 }
 
 // A known issue: a playback's URL names only the group in which it started.

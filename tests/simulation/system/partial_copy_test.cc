@@ -233,5 +233,42 @@ TEST_P(TwoGroupWithdrawnCopyTest, ExpectedFailureADrainOfItsSourceIntoItsGroupEn
   EXPECT_NONFATAL_FAILURE(ExpectDrainToEndWithoutStall(source_group_), "is_in_use");
 }
 
+// The film's only group is full before a second group is formed.
+class FullSourceTest : public ContinuityFixture {
+ protected:
+  FullSourceTest() : ContinuityFixture(MakePlanWithSpares()) {}
+
+  static ClusterPlan MakePlanWithSpares() {
+    ClusterPlan plan = MakePlan(4, /*link_mbit=*/10);
+    plan.spare_count = 4;
+    plan.headend.admission.reconnect_grace = 10min;  // The streams need no viewers.
+    return plan;
+  }
+  // Sends five requests a second. Returns the number that are admitted.
+  int AdmitCrowd(int duration_s) {
+    int admitted_count = 0;
+    for (int index = 0; index < 5 * duration_s; ++index, world_.RunFor(200ms)) {
+      const auto admit = [this](auto done) { StreamApi(*backend_).AdmitStream({.title = "film"}, done); };
+      if (world_.Await<Admission>(admit)) ++admitted_count;
+    }
+    return admitted_count;
+  }
+
+  std::unique_ptr<HeadendClient> backend_ = cluster_.CreateClient(ingest_process_);
+};
+
+// A known issue: a full group has no capacity left with which to feed a partial copy.
+TEST_F(FullSourceTest, ExpectedFailureACrowdIsAdmittedInAnIdleGroup) {
+  SaveTitle(std::vector<size_t>(300, 250'000), 2s);
+  world_.RunFor(2s);
+  ASSERT_GT(AdmitCrowd(/*duration_s=*/60), 0);
+  ASSERT_EQ(AdmitCrowd(/*duration_s=*/10), 0);
+  ASSERT_TRUE(world_.Await<Json>([&](auto done) { backend_->Call({"POST", "/v1/groups", {{"count", 2}}}, done); }));
+  const int admitted_count = AdmitCrowd(/*duration_s=*/10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(admitted_count, 0), "admitted_count");
+  world_.RunFor(5min);
+  EXPECT_GT(AdmitCrowd(/*duration_s=*/10), 0);
+}
+
 }  // namespace
 }  // namespace stripecast
