@@ -130,10 +130,9 @@ class S3Store final : public BackupStore {
 
   OpenedObject OpenObject(const std::string& key) override {
     const S3Resource object = LocateObject(key);
-    const auto file = CatchError([&] { return OpenRemoteFile(client_, object.url); });
-    if (!file) ThrowError("cannot read {}: {}", object.name, file.error().message);
-    RegisterVirtualFile(object.name, *file);
-    return {object.name, *file};
+    const std::shared_ptr<VirtualFile> file = OpenRemoteFile(client_, object.url);
+    RegisterVirtualFile(object.name, file);
+    return {object.name, file};
   }
 
   std::unique_ptr<ObjectWriter> CreateObject(const std::string& key, uint64_t estimated_size) override {

@@ -2,6 +2,7 @@
 #include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
+#include "cli/commands/remote_sources.h"
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_encoder.h"
 #include "cli/commands/title_format.h"
@@ -123,7 +124,8 @@ Result<> CompareWithSaved(const PlannedTitle& title, const TitleManifests& saved
 class IngestCommand {
  public:
   void AddOptions(CLI::App& app) {
-    AddPathArguments(app, paths_, "Videos, HLS or DASH manifests, backups, or directories of them");
+    AddPathArguments(app, paths_, "Videos, HLS or DASH manifests, backups, directories of them, or URLs of files");
+    AddS3Option(app, s3_config_path_);
     title_option_ = app.add_option("--title", "The title's name [the file's stem]; several files become its renditions")
                         ->type_name("NAME");
     app.add_flag("--replace", is_replacing_,
@@ -143,6 +145,7 @@ class IngestCommand {
     const auto profile = profile_path_ ? ReadConfigFile<EncodeProfile>(*profile_path_) : EncodeProfile();
     auxiliary_.ReadFiles();
     stores_tracks_ |= auxiliary_.has_files() || auxiliary_.generates_thumbnails();
+    remote_sources_.OpenUrls(paths_, s3_config_path_);
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
                        stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault);
     if (auxiliary_.has_files() && plan_.titles.size() != 1) {
@@ -269,12 +272,13 @@ class IngestCommand {
     progress_bar_.Update(done_bytes_, total_bytes_);
   }
 
-  void ReportResult(size_t index, const Result<IngestResult>& result) {
+  void ReportResult(size_t index, Result<IngestResult> result) {
     progress_bar_.Clear();
     PlannedTitle& title = plan_.titles[index];
     title.renditions.clear();
     title.splitters.clear();
     title.inputs.clear();
+    if (const Result<> read = remote_sources_.CloseFiles(title.files); !read && !result) result = ForwardError(read);
     const std::vector<std::string> files(title.files.begin(), title.files.end());
     const auto print_diagnostic = [&](const std::string& message) {
       PrintDiagnostic(EscapeControlCharacters(fmt::format("stripecast: {}: {}", fmt::join(files, ", "), message)));
@@ -298,6 +302,8 @@ class IngestCommand {
   }
 
   std::vector<std::string> paths_;
+  std::string s3_config_path_;
+  RemoteSources remote_sources_;
   CLI::Option* title_option_ = nullptr;
   bool is_replacing_ = false;
   bool is_encoding_ = false;

@@ -188,7 +188,12 @@ void IngestSources::AddDirectory(const fs::path& directory) {
 void IngestSources::AddFiles(const std::vector<fs::path>& files, const std::optional<std::string>& title_name) {
   const std::vector<std::string> paths(files.begin(), files.end());
   for (const fs::path& file : AddSources(paths, {}, PackageSet(paths, nullptr), *this)) {
-    if (!fs::is_regular_file(file)) ThrowError("{}: there is no such subtitle file", file.string());
+    if (const std::shared_ptr<VirtualFile> remote = FindVirtualFile(file)) {
+      if (const Result<> status = remote->GetStatus(); !status)
+        ThrowError("{}: {}", file.string(), status.error().message);
+    } else if (!fs::is_regular_file(file)) {
+      ThrowError("{}: there is no such subtitle file", file.string());
+    }
     if (!title_name || sources.empty() || sources.back().is_backup) {
       ThrowError("{}: no given video has the name of these subtitles; pass them and their video with --title NAME",
                  file.string());

@@ -53,15 +53,26 @@ FetchedRange FetchRange(TransferClient& client, const std::string& url, uint64_t
 class RemoteFile final : public VirtualFile {
  public:
   RemoteFile(std::shared_ptr<TransferClient> client, std::string url)
-      : client_(std::move(client)), url_(std::move(url)), version_(FetchRange(*client_, url_, 0, 1, nullptr).version) {}
+      : client_(std::move(client)), url_(std::move(url)) {
+    RecordStatus(CatchError([this] { version_ = FetchRange(*client_, url_, 0, 1, nullptr).version; }));
+  }
+
+  [[nodiscard]] Result<> GetStatus() const override {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
 
   [[nodiscard]] uint64_t size() const override { return version_.size; }
 
   Result<> ReadInto(uint64_t offset, MutableByteSpan destination) override {
     while (!destination.empty()) {
+      if (Result<> status = GetStatus(); !status) return status;
       const BlockBytes block = RequestBlock(offset / kBlockSize);
       const Result<std::string>& bytes = block.get();
-      if (!bytes) return ForwardError(bytes);
+      if (!bytes) {
+        RecordStatus(ForwardError(bytes));
+        continue;
+      }
       const ByteSpan rest = AsBytes(*bytes).subspan(offset % kBlockSize);
       const size_t count = std::min(rest.size(), destination.size());
       std::ranges::copy(rest.first(count), destination.begin());
@@ -79,6 +90,11 @@ class RemoteFile final : public VirtualFile {
     BlockBytes bytes;
     uint64_t run_length = 0;  // The number of consecutive blocks that have been read, up to and including this one.
   };
+
+  void RecordStatus(const Result<>& status) {
+    const std::lock_guard lock(mutex_);
+    if (status_ && !status) status_ = MakeError(ErrorCode::kInvalidArgument, "{}", status.error().message);
+  }
 
   // The read-ahead grows with the length of a sequential run, so a scan of headers fetches little that it does not
   // need.
@@ -110,8 +126,9 @@ class RemoteFile final : public VirtualFile {
 
   const std::shared_ptr<TransferClient> client_;
   const std::string url_;
-  const FileVersion version_;
-  std::mutex mutex_;
+  FileVersion version_;
+  mutable std::mutex mutex_;
+  Result<> status_;
   std::list<Block> blocks_;  // From the least recently used. Their requests use the members above.
 };
 

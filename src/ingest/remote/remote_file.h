@@ -5,8 +5,8 @@
 
 namespace stripecast {
 
-// Returns the file at `url`, which is read by range, with read-ahead and a cache of 32 MiB. Throws if it is missing, or
-// if its server ignores ranges. A later read fails if the file has changed since this call.
+// Returns the file at `url`, which is read by range, with read-ahead and a cache of 32 MiB. Its status is an error if
+// it is missing or its server ignores ranges. A read fails if the file has changed since this call.
 std::shared_ptr<VirtualFile> OpenRemoteFile(std::shared_ptr<TransferClient> client, std::string url);
 
 }  // namespace stripecast

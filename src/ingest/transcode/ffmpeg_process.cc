@@ -35,6 +35,7 @@ pid_t StartProcess(std::vector<std::string> arguments, const std::filesystem::pa
   pointers.push_back(nullptr);
   const pid_t process_id = fork();
   if (process_id != 0) return process_id;
+  unsetenv("http_proxy");  // FFmpeg would send its requests for a LoopbackFileServer there.
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && chdir(directory.c_str()) == 0 &&
       (input_descriptor < 0 || dup2(input_descriptor, STDIN_FILENO) >= 0) &&
       dup2(open(kLogFileName, O_WRONLY | O_CREAT | O_CLOEXEC, 0600), STDERR_FILENO) >= 0) {

@@ -15,10 +15,12 @@ void CheckIsComplete(const std::filesystem::path& path) {
   }
 }
 
-std::vector<std::string> MakeArguments(const std::filesystem::path& path, const Master& master,
+// The protocol concatf reads the URL of a remote master from standard input.
+std::vector<std::string> MakeArguments(const std::filesystem::path& path, bool is_remote, const Master& master,
                                        const EncodeProfile& profile) {
-  std::vector<std::string> arguments = {"-xerror", "-protocol_whitelist",  "file", "-f", master.format,
-                                        "-i",      "file:" + path.string()};
+  const std::string protocols = is_remote ? "concatf,pipe,http,tcp" : "file";
+  const std::string input = is_remote ? "concatf:pipe:0" : "file:" + std::filesystem::absolute(path).string();
+  std::vector<std::string> arguments = {"-xerror", "-protocol_whitelist", protocols, "-f", master.format, "-i", input};
   std::ranges::move(MakeOutputArguments(master, profile), std::back_inserter(arguments));
   return arguments;
 }
@@ -26,14 +28,19 @@ std::vector<std::string> MakeArguments(const std::filesystem::path& path, const 
 }  // namespace
 
 LadderEncoder::LadderEncoder(const std::filesystem::path& path, const Master& master, const EncodeProfile& profile)
-    : path_(std::filesystem::absolute(path)),
-      write_time_(std::filesystem::last_write_time(path)),
+    : path_(path),
+      remote_file_(FindVirtualFile(path)),
+      server_(remote_file_ ? std::make_unique<LoopbackFileServer>(GetValueOrThrow(InputFile::Open(path))) : nullptr),
+      write_time_(remote_file_ ? std::filesystem::file_time_type() : std::filesystem::last_write_time(path)),
       declared_duration_(master.duration),
-      process_("--encode", MakeArguments(path_, master, profile)) {}
+      process_("--encode", MakeArguments(path, server_ != nullptr, master, profile),
+               server_ ? server_->GetUrlDescriptor() : -1) {}
 
 bool LadderEncoder::PollCompletion() {
   if (!process_.PollExit()) return false;
-  if (std::filesystem::last_write_time(path_) != write_time_) ThrowError("the file changed while it was encoded");
+  if (remote_file_) GetValueOrThrow(remote_file_->GetStatus());
+  if (!remote_file_ && std::filesystem::last_write_time(path_) != write_time_)
+    ThrowError("the file changed while it was encoded");
   // FFmpeg logs a damaged frame or a failed write as an error, but may still exit with status 0.
   process_.CheckSuccess(/*ignores_logged_errors=*/false);
   // The declared duration may also count the time before the first frame, and cues after the last.

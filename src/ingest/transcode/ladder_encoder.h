@@ -2,6 +2,7 @@
 
 #include "ingest/transcode/ffmpeg_process.h"
 #include "ingest/transcode/ladder.h"
+#include "ingest/transcode/loopback_file_server.h"
 
 namespace stripecast {
 
@@ -18,7 +19,9 @@ class LadderEncoder {
 
  private:
   std::filesystem::path path_;
-  std::filesystem::file_time_type write_time_;
+  std::shared_ptr<VirtualFile> remote_file_;    // Null for a local master.
+  std::unique_ptr<LoopbackFileServer> server_;  // Of a remote master.
+  std::filesystem::file_time_type write_time_;  // Of a local master.
   Duration declared_duration_;
   FfmpegProcess process_;
 };

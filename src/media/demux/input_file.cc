@@ -17,7 +17,10 @@ std::mutex virtual_file_mutex;
 std::map<std::string, std::weak_ptr<VirtualFile>> virtual_files;  // By path.
 
 Result<uint64_t> MeasureFile(const std::filesystem::path& path) {
-  if (const auto file = FindVirtualFile(path)) return file->size();
+  if (const auto file = FindVirtualFile(path)) {
+    const Result<> status = file->GetStatus();
+    return status ? Result<uint64_t>(file->size()) : ForwardError(status);
+  }
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error) && !error) {
     return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");

@@ -32,6 +32,8 @@ inline SharedRanges ShareRanges(std::vector<FileRange> ranges) {
 class VirtualFile {
  public:
   virtual ~VirtualFile() = default;
+  // Returns the error with which opening or a read has failed. Every later read fails with it too.
+  [[nodiscard]] virtual Result<> GetStatus() const = 0;
   [[nodiscard]] virtual uint64_t size() const = 0;
   // Fills all of `destination`, which must end inside the file.
   virtual Result<> ReadInto(uint64_t offset, MutableByteSpan destination) = 0;

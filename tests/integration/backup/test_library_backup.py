@@ -72,6 +72,8 @@ def test_restore_gives_the_same_titles_and_a_second_run_copies_nothing(
     subtitles = tmp_path / "film.de.srt"
     subtitles.write_text("1\n00:00:01,000 --> 00:00:02,000\nHallo\n")
     original.run("ingest", make_film(bitrate_mbit=10), make_film(), "--title", ODD_NAME)  # Over two upload parts.
+    (tmp_path / "metadata.json").write_text('{"year": 2001}')
+    original.run("tracks", "add", ODD_NAME, "--thumbnails", "--metadata", tmp_path / "metadata.json")
     original.run("ingest", REPOSITORY / "tests/integration/ingest/title-0.1.0.stripecast")
     original.run("titles", "prepare", "film", "--viewers", 3)
     assert original.run_json("backup", location)["copied_title_count"] == 3

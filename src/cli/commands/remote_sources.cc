@@ -1,0 +1,47 @@
+#include "cli/commands/remote_sources.h"
+
+#include <boost/url/parse.hpp>
+
+#include "base/exceptions.h"
+#include "cli/backup/s3_access.h"
+#include "ingest/planner/source_files.h"
+#include "ingest/remote/remote_file.h"
+
+namespace stripecast {
+namespace {
+
+std::string NameHttpSource(const std::string& text) {
+  const auto url = boost::urls::parse_uri(text);
+  if (!url) ThrowError("{} is not a valid URL; percent-encode its special characters", text.substr(0, text.find('?')));
+  return fmt::format("{}://{}{}", std::string(url->scheme()), std::string(url->encoded_host_and_port()), url->path());
+}
+
+}  // namespace
+
+void RemoteSources::OpenUrls(std::vector<std::string>& paths, const std::string& s3_config_path) {
+  std::optional<S3Options> s3_options;
+  std::map<bool, std::shared_ptr<TransferClient>> clients;  // By whether they are for S3.
+  for (std::string& path : paths) {
+    const bool is_s3 = path.starts_with(kS3Scheme);
+    if (!is_s3 && !path.starts_with("http://") && !path.starts_with("https://")) continue;
+    if (is_s3 && !s3_options) s3_options = LoadS3Options(s3_config_path);
+    if (!clients[is_s3]) clients[is_s3] = std::make_shared<TransferClient>(is_s3 ? s3_options : std::nullopt);
+    const std::string url = is_s3 ? MakeS3Url(*s3_options, S3Location(path).bucket, S3Location(path).key) : path;
+    if (!is_s3) path = NameHttpSource(url);
+    if (HasManifestExtension(path) || path.ends_with('/') || (is_s3 && S3Location(path).key.empty()))
+      ThrowError("{}: a URL must name one file; download a package or a directory first", path);
+    if (files_.contains(path)) ThrowError("{} is given twice, or only the queries differ; ingest one at a time", path);
+    RegisterVirtualFile(path, files_[path] = OpenRemoteFile(clients[is_s3], url));
+  }
+}
+
+Result<> RemoteSources::CloseFiles(std::span<const std::filesystem::path> files) {
+  Result<> status;
+  for (const std::filesystem::path& path : files) {
+    const auto entry = files_.extract(path);
+    if (entry && status) status = entry.mapped()->GetStatus();
+  }
+  return status;
+}
+
+}  // namespace stripecast
