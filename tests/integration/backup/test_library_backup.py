@@ -1,7 +1,9 @@
 """`backup` and `restore` with a directory and with a bucket."""
 
 import base64
+import contextlib
 import json
+import os
 import random
 import re
 import shutil
@@ -247,9 +249,11 @@ def test_backup_of_a_failed_or_empty_cluster_loses_nothing(
 
     original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
     for name in ("node-0", "node-1"):
-        for path in (original.directory / "data" / name).rglob("*"):
-            if path.is_file() and path.stat().st_size > 500_000 and "positions" not in path.parts:
-                path.write_bytes(bytes(path.stat().st_size))
+        for directory, _, file_names in os.walk(original.directory / "data" / name):
+            for path in (Path(directory, file_name) for file_name in file_names):
+                with contextlib.suppress(FileNotFoundError):  # The node is deleting the previous version.
+                    if (size := path.stat().st_size) > 500_000 and "positions" not in path.parts:
+                        path.write_bytes(bytes(size))
     assert 'cannot back up "film"' in run_refused(original, "backup", location, "--keep", 1)
     empty.run("restore", location)
     assert empty.export_title("film") == make_film().read_bytes()
