@@ -5,7 +5,7 @@ stripecast_add_library(headend_catalog DIRECTORIES catalog placement recovery
                        TEST_DEPENDS stripecast_simulation)
 target_link_libraries(stripecast_headend_catalog PRIVATE stripecast_media)  # For the messages of media descriptions.
 find_package(ICU REQUIRED COMPONENTS uc)
-stripecast_add_library(headend_streams DIRECTORIES accounts admission streams
-                       DEPENDS stripecast_headend_catalog ICU::uc
+stripecast_add_library(headend_streams DIRECTORIES accounts admission streams viewing
+                       DEPENDS stripecast_headend_catalog absl::time ICU::uc
                        TEST_DEPENDS stripecast_client_api stripecast_node_push stripecast_simulation)
 stripecast_add_library(headend DEPENDS stripecast_headend_streams)

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/checksum.h"
+#include "protocol/viewing_meter.h"
 
 namespace stripecast {
 namespace {
@@ -121,7 +122,9 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
     *target.mutable_shard_entry() = source.shard_entry();
   }
   if (source.shard_map().version() > target.shard_map().version()) *target.mutable_shard_map() = source.shard_map();
-  return is_newer || has_newer_viewer || position != previous_position || target.is_pointer() != was_pointer ||
+  const bool has_later_viewing = HasLaterViewing(source, target);
+  if (has_later_viewing) *target.mutable_viewing() = source.viewing();
+  return is_newer || has_newer_viewer || has_later_viewing || position != previous_position || target.is_pointer() != was_pointer ||
          GetMonotonicFields(target) != previous_fields;
 }
 

@@ -83,6 +83,7 @@ void AddIngestCommand(CLI::App& app, CommandContext& context);
 void AddPlayCommand(CLI::App& app, CommandContext& context);
 void AddExportCommand(CLI::App& app, CommandContext& context);
 void AddBackupCommands(CLI::App& app, CommandContext& context);
+void AddViewingCommands(CLI::App& app, CommandContext& context);
 void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddPreparationCommands(CLI::App& titles, CommandContext& context);

@@ -97,6 +97,12 @@ void StreamLease::RaisePrefetchDepth(uint32_t depth) {
   SendPosition(unstored_position_.value_or(proto::PlayerPosition()), /*is_durable=*/true);
 }
 
+void StreamLease::SendSample(proto::ViewingSample sample) {
+  proto::WatchUpdate update;
+  *update.mutable_position()->mutable_sample() = std::move(sample);
+  Broadcast(std::move(update), kGatewayLeaseInterval);
+}
+
 bool StreamLease::IsPositionStored(uint64_t id) const {
   SlotMask slots = 0;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {

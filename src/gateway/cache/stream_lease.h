@@ -38,6 +38,8 @@ class StreamLease {
   uint64_t SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time = 0s);
   // Stores `depth` for the playback's other gateways, if it exceeds prefetch_depth().
   void RaisePrefetchDepth(uint32_t depth);
+  // The request for the next lease carries it.
+  void SendSample(proto::ViewingSample sample);
   // Returns whether that report or a later one is on a write quorum's disks, and stored_version() has a read quorum's.
   [[nodiscard]] bool IsPositionStored(uint64_t id) const;
 

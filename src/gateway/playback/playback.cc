@@ -147,6 +147,7 @@ Task<PlaybackMedia*> Playback::RunAuthorization(RequestScope scope, Duration lif
   download_end_time_ = loop_.Now() + lifetime + kMaxSegmentDuration;
   RenewHold();
   StoreDownloadState(/*has_finished=*/false);
+  positions_.StoreDownload(proto::ViewingSample::AUTHORIZATION, {}, lifetime);
   co_return media;
 }
 
@@ -186,8 +187,13 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     if (!authorized) co_return ForwardError(authorized);
     if (shows_progress) {
       const Timeline& timeline = plan->rendition->timeline;
-      RecordSegment(timeline.GetStartTime(plan->first_unit), timeline.GetEndTime(plan->units->last));
-      StoreDownloadState(plan->units->last >= plan->rendition->tracks[kVideoTrack].segments.back().last_unit);
+      const Duration start_time = timeline.GetStartTime(plan->first_unit);
+      const Duration end_time = timeline.GetEndTime(plan->units->last);
+      const bool is_last = plan->units->last >= plan->rendition->tracks[kVideoTrack].segments.back().last_unit;
+      RecordSegment(start_time, end_time);
+      StoreDownloadState(is_last);
+      positions_.StoreDownload(is_last ? proto::ViewingSample::LAST_SEGMENT : proto::ViewingSample::SEGMENT, end_time,
+                               end_time - start_time);
     }
     file.body = std::move(*units);
     if (plan->rendition != nullptr ||

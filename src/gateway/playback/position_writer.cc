@@ -1,5 +1,7 @@
 #include "gateway/playback/position_writer.h"
 
+#include "protocol/viewing_meter.h"
+
 namespace stripecast {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr Duration kSyncDelay = 640ms;
 // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
 Duration GetMediaTime(const PlayerReport& report, const Rendition& rendition) {
   return rendition.ConvertToMediaTime(report.presentation_time) + 1ms;
+}
+
+proto::ViewingSample::Kind GetSampleKind(ViewingState state) {
+  if (state == ViewingState::kSeeking) return proto::ViewingSample::SEEKING;
+  return state == ViewingState::kPlaying ? proto::ViewingSample::PLAYING : proto::ViewingSample::HALTED;
 }
 
 }  // namespace
@@ -71,6 +78,9 @@ Task<bool> PositionWriter::StoreLatestReport(RequestScope scope, const Rendition
   position.set_position_us(rendition.timeline.GetStartTime(unit).count());
   position.set_is_paused(report.state == PlayerState::kPaused);
   position.set_is_stopped(report.state == PlayerState::kStopped);
+  *position.mutable_sample() =
+      MakeViewingSample(GetSampleKind(report.viewing_state), loop_.GetWallTime() - (loop_.Now() - report.receive_time),
+                        std::clamp<Duration>(media_time, 0s, rendition.timeline.duration()));
   const uint64_t id = access_.lease()->SendPosition(std::move(position), /*is_durable=*/!has_played_on,
                                                     rendition.timeline.GetEndTime(unit) - media_time - kSyncDelay);
   if (id == 0) co_return true;
@@ -110,6 +120,10 @@ void PositionWriter::StoreEstimate(Duration presentation_time, TimePoint time, c
   // Only a lost step back could leave a position that is too late.
   access_.lease()->SendPosition(std::move(position), /*is_durable=*/!previous_unit || unit < *previous_unit,
                                 /*spare_time=*/kSyncDelay);
+}
+
+void PositionWriter::StoreDownload(proto::ViewingSample::Kind kind, Duration end_time, Duration duration) {
+  if (!GetPlayerState()) access_.lease()->SendSample(MakeViewingSample(kind, loop_.GetWallTime(), end_time, duration));
 }
 
 Task<bool> PositionWriter::AwaitQuorum(RequestScope scope, uint64_t position_id) {

@@ -35,6 +35,8 @@ class PositionWriter {
   void StoreDownloadState(bool has_finished);
   // Stores a lower bound of the position that a player without reports had at `time`.
   void StoreEstimate(Duration presentation_time, TimePoint time, const Rendition& rendition);
+  // Lets the nodes estimate the viewing of a player without reports. The arguments are those of a ViewingSample.
+  void StoreDownload(proto::ViewingSample::Kind kind, Duration end_time, Duration duration);
   // Makes the next report wait for a quorum, because another gateway may have stored one.
   void ForgetProgress() {
     progress_ = {};

@@ -7,9 +7,10 @@ namespace {
 
 constexpr int kPageRecordCount = 1000;
 
-// Ignores the update time, which each node takes from its own clock.
+// Ignores the update time and the viewing, which each node derives from its own clock.
 bool IncludesRecord(proto::StreamRecord record, const proto::StreamRecord& other) {
   record.set_update_unix_ms(other.update_unix_ms());
+  if (other.has_viewing()) *record.mutable_viewing() = other.viewing();
   return !MergeStreamRecord(other, record);
 }
 

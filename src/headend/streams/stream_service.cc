@@ -11,6 +11,7 @@
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_evacuator.h"
 #include "headend/streams/stream_routes.h"
+#include "headend/viewing/viewing_routes.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -89,6 +90,7 @@ class StreamServiceImpl final : public StreamService {
         claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_, registry_, accounts_, peers_, cluster),
+        viewing_routes_(headend, context_, router_, shards_, accounts_),
         account_routes_(headend, context_, router_, accounts_),
         position_routes_(headend, context_, shards_, router_),
         backup_routes_(headend, context_, shards_, registry_) {
@@ -182,6 +184,7 @@ class StreamServiceImpl final : public StreamService {
   AccountDirectory accounts_{context_, shards_, witness_, registry_};
   StreamLimiter limiter_{context_, shards_, router_, peers_};
   StreamRoutes routes_;
+  ViewingRoutes viewing_routes_;
   AccountRoutes account_routes_;
   PositionBackupRoutes position_routes_;
   RevocationBackupRoutes backup_routes_;

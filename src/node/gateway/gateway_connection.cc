@@ -94,7 +94,9 @@ void GatewayConnection::HandleUpdate(const proto::WatchUpdate& update) {
   Watch& watch = entry->second;
   if (watch.deferred_update) {
     if (update.hold_ms() != 0) watch.deferred_update->set_hold_ms(update.hold_ms());
-    if (update.has_position()) *watch.deferred_update->mutable_position() = update.position();
+    // A mere sample must not replace a position.
+    const bool is_position = update.position().id() != 0 || update.position().generation() != 0 || !update.position().has_sample();
+    if (update.has_position() && (is_position || !watch.deferred_update->has_position())) *watch.deferred_update->mutable_position() = update.position();
     return;
   }
   if (update.hold_ms() != 0 && CheckWatch(watch)) HoldStream(watch, update.hold_ms() * 1ms);
@@ -185,7 +187,8 @@ void GatewayConnection::StorePosition(uint64_t watch_id, const Watch& watch, con
       .is_paused = position.is_paused(),
       .is_closed = position.is_stopped(),
       .download_state = position.has_finished_download() ? proto::DOWNLOAD_STATE_FINISHED : proto::DOWNLOAD_STATE_NONE,
-      .prefetch_depth = position.prefetch_depth()};
+      .prefetch_depth = position.prefetch_depth(),
+      .sample = position.has_sample() ? std::optional(position.sample()) : std::nullopt};
   delivery_.positions.RecordPlayerReport(watch.ticket, report, std::move(on_durable));
 }
 

@@ -33,6 +33,11 @@ void CopyPosition(const auto& source, auto& target) {
   target.set_is_paused(source.is_paused());
   target.set_download_state(source.download_state());
   target.set_update_unix_ms(source.update_unix_ms());
+  if (source.has_viewing()) {
+    *target.mutable_viewing() = source.viewing();
+  } else {
+    target.clear_viewing();
+  }
 }
 
 // Encodes the fields PositionFrame.records and PositionFrame.updates, without copying them into a frame first.

@@ -11,6 +11,7 @@
 #include "auth/track_mask.h"
 #include "node/positions/position_replica.h"
 #include "protocol/viewer_state.h"
+#include "protocol/viewing_meter.h"
 
 namespace stripecast {
 namespace {
@@ -163,6 +164,7 @@ class PositionServiceImpl final : public PositionService {
     const Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
     const uint32_t mirror_level = record.ticket().mirror_level();
+    if (checked) RecordSample(entry, report);
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
       record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
     }
@@ -256,6 +258,14 @@ class PositionServiceImpl final : public PositionService {
     replica_.hints().AddRecord(StreamId{ticket.stream_id()}, /*is_urgent=*/false);
   }
 
+  // Call it before the record takes the position of `report`.
+  void RecordSample(const PositionLog::EntryHandle& entry, const PositionReport& report) {
+    proto::StreamRecord& record = entry->record;
+    if (!report.sample || !AddViewingSample(*report.sample, Duration(record.position_us()), record)) return;
+    SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
+    log_.MarkPositionChanged(entry);
+  }
+
   // `attachment` has an entry.
   void ApplyPlayerReport(Attachment& attachment, PositionReport report) {
     proto::StreamRecord& record = attachment.entry->record;
@@ -270,9 +280,9 @@ class PositionServiceImpl final : public PositionService {
       if (std::is_lt(order) || (std::is_eq(order) && !is_own_stop)) return;
       report.generation = std::max(record.generation(), report.version->generation);
       report.sequence = report.generation == record.generation() ? record.sequence() : 0;
-    } else if (report.sequence == 0) {
-      return;
     }
+    RecordSample(attachment.entry, report);
+    if (!report.media_time && report.sequence == 0) return;
     if (!ApplyReport(record.ticket(), report, record)) return;
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
     log_.MarkPositionChanged(attachment.entry);

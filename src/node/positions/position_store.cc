@@ -246,6 +246,8 @@ void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> do
       proto::StreamRecord& stored_record = stored_records[GetStreamId(record)];
       // Each node takes the time of a viewer's report from its own clock.
       stored_record.set_update_unix_ms(record.update_unix_ms());
+      // Nodes get different reports, so their totals differ by a few seconds without a loss.
+      if (record.has_viewing() && stored_record.has_viewing()) *stored_record.mutable_viewing() = record.viewing();
       if (MergeStreamRecord(record, stored_record)) *changes.add_records() = record;
     }
     StoreImportedRecords(changes, std::move(done));

@@ -1,6 +1,7 @@
 #include "node/push/subscription.h"
 
 #include "protocol/viewer_config.h"
+#include "protocol/viewing_meter.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -18,6 +19,11 @@ constexpr size_t kArenaBlockLength = 1024;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
 // The packets that open and close a connection, and the headers of the first reply.
 constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
+
+proto::ViewingSample::Kind GetSampleKind(proto::Schedule::State state) {
+  if (state == proto::Schedule::STARTING) return proto::ViewingSample::SEEKING;
+  return state == proto::Schedule::PLAYING ? proto::ViewingSample::PLAYING : proto::ViewingSample::HALTED;
+}
 
 }  // namespace
 
@@ -230,14 +236,18 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
   const uint32_t stored_level = std::max(ticket_.mirror_level(), GetAvailableMirrorLevel());
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
+  const Duration playhead =
+      std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
   std::optional<TimePoint> new_phase;
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
       schedule.state() == proto::Schedule::PLAYING) {
-    new_phase = channel_.last_receive_time() -
-                std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
+    new_phase = channel_.last_receive_time() - playhead;
   }
   const auto media_time =
       message.has_position() ? std::optional(pusher_->timeline().GetStartTime(position.unit())) : std::nullopt;
+  std::optional<proto::ViewingSample> sample;
+  if (message.has_position())
+    sample = MakeViewingSample(GetSampleKind(schedule.state()), context_.node.runtime.loop.GetWallTime(), playhead);
   context_.positions.RecordPosition(*attachment_id_, ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
@@ -245,7 +255,8 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                      .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .mirror_level = std::min(used_level, stored_level),
-                                     .new_phase = new_phase},
+                                     .new_phase = new_phase,
+ .sample = std::move(sample)},
                                     std::move(on_durable));
 }
 
