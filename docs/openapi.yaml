@@ -207,6 +207,53 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/StreamList"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/viewings:
+    get:
+      operationId: listViewings
+      summary: List the [viewing record](rights-and-reports.md) of each stream that has played on the given days
+      description: Fails with `unavailable` if a record might be missing.
+      security: [{backend: []}]
+      parameters:
+        - {name: from, in: query, description: "The first day, in UTC. By default, and at the earliest, 31 days ago.", schema: {type: string, format: date}}
+        - {name: to, in: query, description: The last day; by default today., schema: {type: string, format: date}}
+        - {name: title, in: query, description: Only this title. It may be deleted., schema: {type: string}}
+        - {name: account, in: query, description: Only this account., schema: {type: string}}
+        - {name: after, in: query, description: The previous page's `next_after`., schema: {type: string}}
+      responses:
+        "200":
+          description: About 10,000 records at most, in no particular order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  viewings: {type: array, items: {$ref: "#/components/schemas/Viewing"}}
+                  next_after: {type: string, description: Empty on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/viewing-totals:
+    get:
+      operationId: listViewingTotals
+      summary: Sum the viewing records by period and title
+      description: It reads every record, and fails with `unavailable` if one might be missing.
+      security: [{backend: []}]
+      parameters:
+        - {name: from, in: query, description: "The first day, in UTC. By default, and at the earliest, 31 days ago.", schema: {type: string, format: date}}
+        - {name: to, in: query, description: The last day; by default today., schema: {type: string, format: date}}
+        - {name: title, in: query, description: Only this title. It may be deleted., schema: {type: string}}
+        - {name: account, in: query, description: Only this account., schema: {type: string}}
+        - {name: period, in: query, schema: {enum: [day, month, range], default: range}}
+        - {name: format, in: query, schema: {enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: The rows, ordered by period and title.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  totals: {type: array, items: {$ref: "#/components/schemas/ViewingTotal"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/streams:
     post:
       operationId: admitViewer
@@ -1016,6 +1063,33 @@ components:
         group: {$ref: "#/components/schemas/GroupConfig"}
         is_damaged: {type: boolean}
         is_retiring: {type: boolean, description: It serves only the streams that are already admitted.}
+    Viewing:
+      type: object
+      properties:
+        stream_id: {type: string}
+        account: {type: string}
+        title: {type: string}
+        title_id: {type: string}
+        title_version: {type: integer, description: The one that the stream played last.}
+        start_unix_s: {type: integer, description: Of the stream's first viewer.}
+        end_unix_s: {type: integer, description: When the stream was last seen playing or changing its state.}
+        watched_s: {type: number, description: "On the requested days, over all resumes."}
+        estimated_s: {type: number, description: The part of `watched_s` that no player has reported.}
+        source: {enum: [reported, estimated]}
+        is_active: {type: boolean, description: "The stream has a reservation, so `watched_s` may still rise."}
+        is_stale: {type: boolean, description: "The stream's group is unavailable, so what it played after its last copy is missing."}
+    ViewingTotal:
+      type: object
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        title: {type: string}
+        title_id: {type: string}
+        stream_count: {type: integer, description: The streams that began in the period.}
+        watched_s: {type: number, description: "Played in the period; the sum of the next two."}
+        reported_s: {type: number}
+        estimated_s: {type: number}
+        is_stale: {type: boolean, description: That of one of its records.}
     Preparation:
       type: object
       properties:

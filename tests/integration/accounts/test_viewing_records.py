@@ -52,7 +52,7 @@ def test_known_play_times_survive_the_death_of_a_gateway_and_of_all_servers(
     viewing = get_viewing(cluster, "tv")
     assert viewing["source"] == "estimated" and 0 < viewing["watched_s"] <= 8.1
 
-    cluster.run("titles", "delete", "film")
+    cluster.run("delete", "film")
     text = cluster.run("viewings", "totals", "film", "--csv").stdout
     (total,) = csv.DictReader(io.StringIO(text.removeprefix("\ufeff")))
     assert (total["title"], total["stream_count"]) == ("film", "3")

@@ -6,6 +6,7 @@ from typing import Any
 import yaml  # type: ignore[import]
 
 from tests.support.fixture_types import MakeFilm
+from tests.support.gateway_playback import start_playback
 from tests.support.local_cluster import LocalCluster
 from tests.support.programs import REPOSITORY
 
@@ -71,6 +72,9 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
     assert check_call("GET", "/v1/accounts/{account}/streams")["streams"]
     for pattern in ("/v1/status", "/v1/titles", "/v1/titles/{name}", "/v1/catalog", "/v1/streams/{stream_id}"):
         check_call("GET", pattern)
+    start_playback(cluster, "film").report_position(1, "paused")
+    assert check_call("GET", "/v1/viewings")["viewings"]
+    assert check_call("GET", "/v1/viewing-totals")["totals"]
     check_call("POST", "/v1/titles/{name}/ingests", {"rendition_count": 1, "replace": True})
     check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
     check_call("POST", "/v1/catalog/restore")
