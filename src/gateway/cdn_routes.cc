@@ -44,12 +44,13 @@ void AddCdnRoutes(HttpServer& server, RouteContext context, const GatewayOptions
   add_route("/cdn-authorizations/{token}/{track}", [lifetime, &authorizations](Shard& shard, const PlayerCall& call,
                                                                                const proto::PlaybackClaims& claims,
                                                                                Playback& playback) {
-    const auto send_authorization = [=, &shard, &authorizations,
+    const auto send_authorization = [=, &shard, &playback, &authorizations,
                                      expiry_time = WallTime(claims.expiry_unix_s() * 1s)](PlaybackMedia* media) {
       if (!media->files.HasCdnTrack(call.GetParameter("track")))
         return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the playback's manifests do not list this track"));
       authorizations.Increment();
-      const Duration max_age = std::min<Duration>(lifetime, expiry_time - shard.runtime.loop.GetWallTime());
+      const Duration max_age = std::min<Duration>(
+          lifetime, std::min(expiry_time, playback.GetHardExpiry()) - shard.runtime.loop.GetWallTime());
       call.ReplyEmpty(fmt::format("max-age={}", std::max<Duration>(max_age - kEdgeDelay, 0s) / 1s));
     };
     playback.set_is_unused(false);

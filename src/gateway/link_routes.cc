@@ -98,6 +98,8 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (!stream_text) return call.Fail(ForwardError(stream_text));
   const Result<StreamId> stream_id = ParseId<StreamId>(*stream_text);
   if (!stream_id) return call.Fail(ForwardError(stream_id));
+  if (link.is_download() && *stream_id != StreamId{})
+    return call.Fail(MakeError(ErrorCode::kInvalidArgument, R"(a download URL resumes no stream; omit "stream_id")"));
   const auto replaces_revoked_stream = GetJsonField<bool>(*body, "replaces_revoked_stream", false);
   if (!replaces_revoked_stream) return call.Fail(ForwardError(replaces_revoked_stream));
   const auto allows_stale_position = GetJsonField<bool>(*body, "allow_stale_position", false);
@@ -122,7 +124,7 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"url", FormatPlaybackUrl(SignPlayback(shard.keys, started))},
                     {"gateways", shard.failover_urls}});
   };
-  const bool is_direct = delivery == "direct" && !link.is_cdn();
+  const bool is_direct = delivery == "direct" && !link.is_cdn() && !link.is_download();
   shard.starter.StartPlayback(std::move(link), *stream_id,
                               {.is_aborted = call.GetAbortFlag(),
                                .replaces_revoked_stream = *replaces_revoked_stream,

@@ -30,7 +30,7 @@ class HeadendImpl final : public Headend {
     auto streams = StreamService::Start(context_, cluster_.view(), catalog_store_, options_.admission);
     if (!streams) return ForwardError(streams);
     streams_ = std::move(*streams);
-    auto catalog = CatalogService::Start(context_, cluster_, catalog_store_, *streams_, options_.catalog,
+    auto catalog = CatalogService::Start(context_, cluster_, catalog_store_, *streams_, *streams_, options_.catalog,
                                          options_.admission.GetViewerXor());
     if (!catalog) return ForwardError(catalog);
     catalog_ = std::move(*catalog);

@@ -124,8 +124,8 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   if (source.shard_map().version() > target.shard_map().version()) *target.mutable_shard_map() = source.shard_map();
   const bool has_later_viewing = HasLaterViewing(source, target);
   if (has_later_viewing) *target.mutable_viewing() = source.viewing();
-  return is_newer || has_newer_viewer || has_later_viewing || position != previous_position || target.is_pointer() != was_pointer ||
-         GetMonotonicFields(target) != previous_fields;
+  return is_newer || has_newer_viewer || has_later_viewing || position != previous_position ||
+         target.is_pointer() != was_pointer || GetMonotonicFields(target) != previous_fields;
 }
 
 Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {

@@ -47,7 +47,8 @@ void AddReport(const Sample& sample, proto::Viewing& viewing) {
   // The previous sample may be from a clock that is ahead.
   if (viewing.sample_unix_ms() > sample.unix_ms() + kMaxLeadMs) viewing.set_sample_unix_ms(sample.unix_ms());
   const int64_t elapsed_ms = sample.unix_ms() - viewing.sample_unix_ms();
-  const bool is_continuous = sample.kind() != Sample::SEEKING && advance_ms >= 0 && advance_ms <= elapsed_ms + kMaxLeadMs;
+  const bool is_continuous =
+      sample.kind() != Sample::SEEKING && advance_ms >= 0 && advance_ms <= elapsed_ms + kMaxLeadMs;
   int64_t played_ms = 0;
   if (viewing.kind() == Sample::PLAYING) {
     played_ms = is_continuous ? advance_ms : std::clamp<int64_t>(elapsed_ms, 0, kMaxReportIntervalMs);
@@ -143,9 +144,10 @@ void SettleEstimate(WallTime now, proto::Viewing& viewing) {
   if (viewing.days().empty()) return;
   // A player that has stopped its downloads before the end has probably left. One behind a CDN has left at an unknown
   // time before its next authorization.
-  const int64_t remaining_ms = viewing.kind() == Sample::LAST_SEGMENT    ? viewing.buffered_ms()
-                               : viewing.kind() == Sample::AUTHORIZATION ? std::max<int64_t>(viewing.buffered_ms() - kMaxAuthorizationGapMs, 0) / 2
-                                                                         : 0;
+  const int64_t remaining_ms = viewing.kind() == Sample::LAST_SEGMENT ? viewing.buffered_ms()
+                               : viewing.kind() == Sample::AUTHORIZATION
+                                   ? std::max<int64_t>(viewing.buffered_ms() - kMaxAuthorizationGapMs, 0) / 2
+                                   : 0;
   const int64_t played_ms =
       std::clamp<int64_t>((now.time_since_epoch() / 1ms) - viewing.sample_unix_ms(), 0, remaining_ms);
   AddWatchedTime(0, viewing.provisional_ms() + played_ms, viewing);

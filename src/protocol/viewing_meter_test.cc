@@ -27,7 +27,8 @@ class ViewingMeterTest : public testing::Test {
   }
   // Reports once a second, the first and the last time included.
   void Play(Duration time, Duration media_time, Duration duration) {
-    for (Duration offset{}; offset <= duration; offset += 1s) AddSample(Sample::PLAYING, time + offset, media_time + offset);
+    for (Duration offset{}; offset <= duration; offset += 1s)
+      AddSample(Sample::PLAYING, time + offset, media_time + offset);
   }
   // Fetches segments as a player with a buffer of 30 s.
   void FetchSegments(Duration time, Duration start_time, Duration end_time) {

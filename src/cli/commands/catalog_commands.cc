@@ -160,6 +160,7 @@ void AddCatalogCommands(CLI::App& app, CommandContext& context) {
   CLI::App& titles =
       AddCommand<TitlesCommand>(app, context, "titles", "List the titles, convert them, or prepare one for a premiere");
   AddPreparationCommands(titles, context);
+  AddRightsCommands(titles, context);
   AddTrackCommands(app, titles, context);
   AddCommand<DeleteCommand>(app, context, "delete", "Delete a title; its admitted viewers can finish");
   AddCommand<VerifyCommand>(app, context, "verify", "Read all data and parity of titles, and repair what is damaged");

@@ -87,6 +87,7 @@ void AddViewingCommands(CLI::App& app, CommandContext& context);
 void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddPreparationCommands(CLI::App& titles, CommandContext& context);
+void AddRightsCommands(CLI::App& titles, CommandContext& context);
 void AddTrackCommands(CLI::App& app, CLI::App& titles, CommandContext& context);
 void AddStreamCommands(CLI::App& app, CommandContext& context);
 void AddAccountCommands(CLI::App& app, CommandContext& context);

@@ -25,7 +25,8 @@ struct ReportCommand {
   Json FetchReport(CommandContext& context, std::string path) const {
     if (is_csv && context.is_json()) throw CLI::ExcludesError("--csv", "--json");
     for (const auto& [name, value] : parameters) {
-      if (!value.empty()) path += fmt::format("{}{}={}", path.contains('?') ? '&' : '?', name, EncodeUrlComponent(value));
+      if (!value.empty())
+        path += fmt::format("{}{}={}", path.contains('?') ? '&' : '?', name, EncodeUrlComponent(value));
     }
     return context.OpenSession(Role::kBackend).CallApi({.target = std::move(path), .timeout = kReportTimeout});
   }
@@ -57,7 +58,8 @@ struct ListViewingsCommand : ReportCommand {
     });
     Table table = {{"STREAM", "WATCHED", "SOURCE", "ACCOUNT", "TITLE"}};
     for (const Json& row : rows)
-      table.push_back({row.at("stream_id"), FormatWatchedTime(row), row.at("source"), row.at("account"), row.at("title")});
+      table.push_back(
+          {row.at("stream_id"), FormatWatchedTime(row), row.at("source"), row.at("account"), row.at("title")});
     PrintReport(context, kViewingColumns, rows, std::move(table));
   }
 };

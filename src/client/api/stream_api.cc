@@ -89,7 +89,8 @@ ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adap
                    {"allow_stale_position", adaptivity.allows_stale_position},
                    {"audio", adaptivity.audio},
                    {"is_adaptive", adaptivity.is_adaptive},
-                   {"delivery", adaptivity.is_cdn      ? "cdn"
+                   {"delivery", adaptivity.is_download ? "download"
+                                : adaptivity.is_cdn    ? "cdn"
                                 : adaptivity.is_direct ? "direct"
                                                        : "push"},
                    {"has_separate_audio", adaptivity.has_separate_audio},
@@ -129,6 +130,9 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   if (request.adaptivity.is_direct) message.set_delivery(proto::Ticket::DIRECT);
   if (request.adaptivity.is_cdn) message.set_delivery(proto::Ticket::CDN);
+  if (request.adaptivity.is_download) message.set_delivery(proto::Ticket::DOWNLOAD);
+  message.set_end_unix_s(request.end_unix_s);
+  message.set_max_height(request.max_height);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_,
@@ -152,6 +156,8 @@ void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptiv
   request.body["link_id"] = FormatId(LinkId{link.link_id()});
   request.body["link_signed_unix_ms"] = GetSigningTime(link);
   request.body["max_streams"] = link.max_streams();
+  request.body["end_unix_s"] = link.end_unix_s();
+  request.body["max_height"] = link.max_height();
   request.body["max_link_streams"] = max_link_streams;
   request.is_aborted = is_aborted;
   RequestConditionally(client_, id, std::move(request), std::move(done));

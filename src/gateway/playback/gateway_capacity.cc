@@ -21,6 +21,7 @@ constexpr Duration kMaxOriginDelay = 8s;
 }  // namespace
 
 double GetGatewayShare(proto::Ticket::Delivery delivery) {
+  if (delivery == proto::Ticket::DOWNLOAD) return 0;
   return delivery == proto::Ticket::DIRECT ? kDirectPlaybackShare : 1;
 }
 

@@ -36,6 +36,7 @@ class Playback {
   ~Playback();
 
   [[nodiscard]] const proto::PlaybackClaims& claims() const { return claims_; }
+  [[nodiscard]] WallTime GetHardExpiry() const { return access_.GetHardExpiry(); }
   [[nodiscard]] bool has_reservation() const { return reservation_.url != nullptr; }
   // True from the start by a link's manifest until the first request for the playback's own URL.
   [[nodiscard]] bool is_unused() const { return is_unused_; }

@@ -147,9 +147,11 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
     ladder.emplace(GetReservedBitrate(start->title, rendition), ladder.size());
   }
   start->adaptivity.is_cdn = start->claims.link().is_cdn();
-  const proto::Ticket::Delivery delivery = start->adaptivity.is_cdn   ? proto::Ticket::CDN
-                                           : start->options.is_direct ? proto::Ticket::DIRECT
-                                                                      : proto::Ticket::GATEWAY;
+  start->adaptivity.is_download = start->claims.link().is_download();
+  const proto::Ticket::Delivery delivery = start->adaptivity.is_download ? proto::Ticket::DOWNLOAD
+                                           : start->adaptivity.is_cdn    ? proto::Ticket::CDN
+                                           : start->options.is_direct    ? proto::Ticket::DIRECT
+                                                                         : proto::Ticket::GATEWAY;
   // OpenPlayback reserves the renditions of a deleted title.
   const Retryable<RenditionIndex> rendition =
       start->title_error ? 0 : ReserveLadder(*start, std::move(ladder), delivery, claimant);
@@ -178,6 +180,8 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
                    .max_streams = claims.link().max_streams(),
                    .max_link_streams = table_.max_playbacks_per_url(),
                    .link_signed_unix_ms = GetSigningTime(claims.link()),
+                   .end_unix_s = claims.link().end_unix_s(),
+                   .max_height = claims.link().max_height(),
                    .is_aborted = is_aborted},
                   open_playback);
 }
@@ -221,6 +225,8 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   const Duration duration = start->title_error ? kMaxTitleDuration : Duration(start->title.renditions(0).duration_us());
   const WallTime end_time = loop_.GetWallTime() + duration + kPlaybackGracePeriod;
   claims.set_expiry_unix_s(std::max<int64_t>(claims.link().expiry_unix_s(), end_time.time_since_epoch() / 1s));
+  if (const int64_t end_unix_s = claims.link().end_unix_s(); end_unix_s != 0)
+    claims.set_expiry_unix_s(std::min(claims.expiry_unix_s(), end_unix_s));
 
   AddGrantToClaims(*admission, claims);
 

@@ -22,6 +22,9 @@ constexpr UnitIndex kMaxAudioLead = 16;
 // From a cache miss to its deadline: the least that nodes accept, and what a pushed unit has.
 constexpr Duration kAwaitedUnitSlack = 3s;
 constexpr Duration kPrefetchSlack = 4s;
+// Nodes use only spare capacity for a unit that is due after a viewer's buffer, and a fetch times out before this one
+// is.
+constexpr Duration kDownloadSlack = UnitFetch::kTimeout + (2 * kViewerBuffer);
 constexpr Duration kOriginRetryDelay = 100ms;
 
 }  // namespace
@@ -41,6 +44,7 @@ SegmentReader::SegmentReader(const PlaybackContext& context, StreamAccess& acces
       waiter_(waiter),
       excess_limiter_(context.capacity, loop_.Now()),
       is_for_cdn_(delivery == proto::Ticket::CDN),
+      is_download_(delivery == proto::Ticket::DOWNLOAD),
       reserved_share_(GetGatewayShare(delivery)),
       reserved_seconds_(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now()),
       remaining_burst_(kBurstDuration) {}
@@ -74,8 +78,9 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
   const Duration end_time = timeline.GetStartTime(read.end_unit);
   const std::optional<Cursor>& cursor = plan.is_video ? video_cursor_ : audio_cursor_;
   // Between two misses of a CDN, its player may have had any number of hits.
-  read.is_seek = !is_for_cdn_ && (!cursor || start_time < cursor->start_time - kMaxRequestGap ||
-                                  start_time > cursor->end_time + kMaxRequestGap);
+  read.is_seek =
+      !is_for_cdn_ && !is_download_ &&
+      (!cursor || start_time < cursor->start_time - kMaxRequestGap || start_time > cursor->end_time + kMaxRequestGap);
   read.may_be_seek = plan.is_video && cursor && (start_time <= cursor->start_time || *is_video_aborted_);
   read.duration = end_time - start_time;
   read.rate_share = std::min(read.layout->GetMeanBitrate() / reserved_bits_per_second, 1.0);
@@ -98,6 +103,7 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
 Task<> SegmentReader::AwaitTurn(const RequestScope& scope, const Read& read, bool is_video,
                                 double reserved_bits_per_second) {
   if (is_for_cdn_) co_return co_await AwaitOriginTurn(scope, read, reserved_bits_per_second);
+  if (is_download_) co_return co_await AwaitSpareTurn(scope, read);
   const bool is_later_seek = read.is_seek && is_video && video_cursor_;
   TimePoint wake_time = loop_.Now();
   if (is_later_seek) {
@@ -146,6 +152,15 @@ Task<> SegmentReader::AwaitBurstTurn(const RequestScope& scope, const Read& read
   const TimePoint start_time = is_first ? now : std::min(turn_time, now + (read.duration / kMinBurstSpeed));
   while (loop_.Now() < start_time) {
     const Result<> woken = co_await waiter_.Wait(scope, "many playbacks of the gateway start or seek", start_time);
+    if (!woken) co_return woken;
+  }
+  co_return {};
+}
+
+Task<> SegmentReader::AwaitSpareTurn(const RequestScope& scope, const Read& read) {
+  while (!excess_limiter_.TryAcquireTransfer(read.CountBytes(read.duration), loop_.Now())) {
+    const Result<> woken =
+        co_await waiter_.Wait(scope, "the gateway has no spare capacity for the download", excess_limiter_.next_time());
     if (!woken) co_return woken;
   }
   co_return {};
@@ -233,9 +248,11 @@ Task<> SegmentReader::ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr
   const bool is_lead = !is_needed && unit < read.awaited_end_unit;
   const size_t index = unit - read.first_unit;
   const Timeline& timeline = read.layout->manifest.timeline;
-  const bool is_start =
-      read.is_seek && timeline.GetStartTime(unit) < timeline.GetStartTime(read.first_unit) + kViewerBuffer;
-  const TimePoint deadline = std::max(paid_time_, now) + (is_needed ? kAwaitedUnitSlack : kPrefetchSlack);
+  const bool is_start = !is_download_ && read.is_seek &&
+                        timeline.GetStartTime(unit) < timeline.GetStartTime(read.first_unit) + kViewerBuffer;
+  const TimePoint deadline = is_download_
+                                 ? now + kDownloadSlack
+                                 : std::max(paid_time_, now) + (is_needed ? kAwaitedUnitSlack : kPrefetchSlack);
   const Duration cost = is_start ? 0s : FromSeconds(read.rate_share * ToSeconds(timeline.GetDuration(unit)));
   Duration charge{};
   const StreamLease& lease = *access_.lease();

@@ -60,6 +60,8 @@ class SegmentReader {
   Task<> AwaitBurstTurn(const RequestScope& scope, const Read& read);
   // AwaitTurn for a CDN's cache miss, which also needs its turn in the gateway's OriginReservation.
   Task<> AwaitOriginTurn(const RequestScope& scope, const Read& read, double reserved_bits_per_second);
+  // AwaitTurn for a download, which has no reservation.
+  Task<> AwaitSpareTurn(const RequestScope& scope, const Read& read);
   Task<> ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr<Progress> progress);
 
   const PlaybackContext& context_;
@@ -68,6 +70,7 @@ class SegmentReader {
   RequestWaiter& waiter_;
   ExcessLimiter excess_limiter_;
   bool is_for_cdn_;
+  bool is_download_;
   double reserved_share_;
   TokenBucket reserved_seconds_;
   std::optional<GroupIndex> group_;  // Of the last read.

@@ -131,7 +131,8 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
     if (current && !current->is_done && current->need.restart != Restart::kNever) return lease_->MayFollowRestart();
     return has_requested_restart && lease_->WasReleased();
   };
-  while (!lease_ || is_for_stop_only() || awaits_grant() || !is_sufficient(*lease_)) {
+  const auto has_expired = [&] { return loop.GetWallTime() >= GetHardExpiry(); };
+  while (!lease_ || has_expired() || is_for_stop_only() || awaits_grant() || !is_sufficient(*lease_)) {
     if (lease_ && HasRefusal(*lease_, ErrorCode::kPermissionDenied)) co_return std::unexpected(*lease_->refusal());
     if (scope.start_time < stop_time_ && need.restart != Restart::kForStop) need.restart = Restart::kNever;
     if (renewal && renewal->is_done) {
@@ -153,7 +154,7 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
     }
     // The lease may still arrive: a node that has missed the stream's last admission rejects the ticket too.
     const bool needs_headend =
-        !lease_ || lease_->refusal() || is_for_stop_only() || awaits_grant() ||
+        !lease_ || lease_->refusal() || has_expired() || is_for_stop_only() || awaits_grant() ||
         loop.Now() >= start_time + (lease_->group()->IsReadable() ? kLeaseTimeout : kUnreadableGroupTimeout);
     if (needs_headend && !renewal && loop.Now() >= renewal_time && !*scope.is_aborted) {
       renewal = StartRenewal(need);
@@ -215,7 +216,8 @@ void StreamAccess::RefreshTicket() {
   if (loop.Now() < refresh_time_) return;
   const uint32_t active_key_id = lease_->group()->active_key_id();
   const bool has_old_key = active_key_id != 0 && active_key_id != KeyRing::ReadKeyId(lease_->ticket());
-  const bool is_old = loop.GetWallTime() + (kTicketLifetime / 2) > WallTime(ticket_.expiry_unix_s() * 1s);
+  const bool is_old =
+      !ticket_.has_hard_expiry() && loop.GetWallTime() + (kTicketLifetime / 2) > WallTime(ticket_.expiry_unix_s() * 1s);
   // The delay spreads the renewals of all playbacks after the activation of a key.
   refresh_time_ =
       loop.Now() + (kMinRefreshInterval / 2) + Duration(loop.GenerateRandom() % (kMinRefreshInterval / 2).count());

@@ -60,6 +60,10 @@ class StreamAccess {
   [[nodiscard]] uint64_t GetStoredGeneration() const;
   // These require a lease.
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+  // Returns the time from which the ticket permits nothing, even with a lease.
+  [[nodiscard]] WallTime GetHardExpiry() const {
+    return ticket_.has_hard_expiry() ? WallTime(ticket_.expiry_unix_s() * 1s) : WallTime::max();
+  }
   [[nodiscard]] StreamGrant GetGrant() const;
 
  private:

@@ -13,6 +13,7 @@
 #include "headend/streams/stream_routes.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
+#include "protocol/unix_time.h"
 
 namespace stripecast {
 namespace {
@@ -50,9 +51,13 @@ AccountRoutes::AccountRoutes(HeadendContext headend, StreamContext context, Stre
   add_route("GET", "/v1/accounts/{account}/revocation-time", &AccountRoutes::GetRevocationTime);
   add_route("DELETE", {"/v1/accounts/{account}/streams", {}, {"revocation_unix_ms"}}, &AccountRoutes::RevokeAccount);
   add_route("DELETE", "/v1/urls/{link_id}", &AccountRoutes::RevokeLink);
-  add_route("POST",
-            {"/v1/urls", {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn"}, {}, kBeforeStart},
-            &AccountRoutes::SignLink);
+  add_route(
+      "POST",
+      {"/v1/urls",
+       {"title", "all_titles", "account", "expires_in_s", "max_streams", "cdn", "download", "end_unix_s", "max_height"},
+       {},
+       kBeforeStart},
+      &AccountRoutes::SignLink);
   add_route("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, &AccountRoutes::CheckLink);
 }
 
@@ -102,8 +107,8 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   std::set<uint64_t> title_ids;
   for (proto::StreamRecord& record : std::exchange(streams->records, {})) {
     const proto::TitleRecord* title = find_title(record);
-    if (!HasCurrentVersion(title) || IsOfDeletedFilm(*title, record.ticket()) ||
-        !title_ids.insert(record.ticket().title_id()).second)
+    if (record.ticket().delivery() == proto::Ticket::DOWNLOAD || !HasCurrentVersion(title) ||
+        IsOfDeletedFilm(*title, record.ticket()) || !title_ids.insert(record.ticket().title_id()).second)
       continue;
     record.set_position_us(LimitToCurrentVersion(*title, record).count());
     streams->records.push_back(std::move(record));

@@ -13,6 +13,10 @@ bool MayBeDuplicate(const proto::StreamRecord& record) {
          record.viewer_epoch() <= 1 && !record.has_position_version();
 }
 
+bool CountsTowardLimit(const proto::StreamRecord& record) {
+  return IsStreamActive(record) && record.ticket().delivery() != proto::Ticket::DOWNLOAD;
+}
+
 }  // namespace
 
 uint64_t GetStartEpoch(const proto::StreamRecord& record) {
@@ -53,14 +57,15 @@ void RemoveDuplicateAdmissions(RecordList& records) {
 }
 
 bool MayExceedLimit(const RecordList& records) {
-  const auto active_count = std::ranges::count_if(records, IsStreamActive);
+  const auto active_count = std::ranges::count_if(records, CountsTowardLimit);
   return std::ranges::any_of(records, [active_count](const proto::StreamRecord& record) {
     return record.viewer().max_streams() != 0 && record.viewer().max_streams() < active_count;
   });
 }
 
 RecordList SelectExcessStreams(RecordList records) {
-  std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.viewer().is_stopping(); });
+  std::erase_if(records,
+                [](const auto& record) { return !CountsTowardLimit(record) || record.viewer().is_stopping(); });
   SortByLatestStart(records);
   records.erase(records.begin(), std::ranges::find_if(records, IsStreamInUse));
   if (records.empty()) return {};

@@ -3,6 +3,7 @@
 #include "auth/signed_url.h"
 #include "base/ids.h"
 #include "headend/accounts/shard_entry.h"
+#include "protocol/unix_time.h"
 
 namespace stripecast {
 namespace {
@@ -40,6 +41,19 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
     return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
   const auto is_cdn = call.GetField<bool>("cdn", false);
   if (!is_cdn) return ForwardError(is_cdn);
+  const auto is_download = call.GetField<bool>("download", false);
+  if (!is_download) return ForwardError(is_download);
+  if (*is_download && (*is_cdn || *max_streams != 0))
+    return MakeError(ErrorCode::kInvalidArgument, R"(the field "download" excludes "cdn" and "max_streams")");
+  const auto max_height = call.GetField<uint32_t>("max_height", 0);
+  if (!max_height) return ForwardError(max_height);
+  const auto end_unix_s = call.GetField<int64_t>("end_unix_s", 0);
+  if (!end_unix_s) return ForwardError(end_unix_s);
+  if (*end_unix_s != 0) {
+    if (const auto checked = CheckUnixTime("end_unix_s", *end_unix_s, 1s); !checked) return ForwardError(checked);
+    if (WallTime(*end_unix_s * 1s) <= loop.GetWallTime())
+      return MakeError(ErrorCode::kInvalidArgument, "the field \"end_unix_s\" is {}, which has passed", *end_unix_s);
+  }
   const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
   proto::LinkClaims link;
   link.set_link_id(MakeLinkId(*account, loop.GenerateRandom()));
@@ -48,6 +62,10 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
   link.set_max_streams(*max_streams);
   link.set_title(*title);
   link.set_is_cdn(*is_cdn);
+  link.set_is_download(*is_download);
+  link.set_max_height(*max_height);
+  link.set_end_unix_s(*end_unix_s);
+  if (*end_unix_s != 0) link.set_expiry_unix_s(std::min(link.expiry_unix_s(), *end_unix_s));
   return link;
 }
 
@@ -59,15 +77,6 @@ Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link) {
   paths["hls_path"] = fmt::format("/links/{}/{}", token, kHlsFileName);
   paths["dash_path"] = fmt::format("/links/{}/{}", token, kDashFileName);
   return paths;
-}
-
-Result<> CheckUnixTime(std::string_view field, int64_t value, Duration unit) {
-  const auto get_start = [unit](int year) {
-    return std::chrono::sys_days(std::chrono::year(year) / 1 / 1).time_since_epoch() / unit;
-  };
-  if (value >= get_start(2000) && value < get_start(3000)) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "the field \"{}\" is {}, which is no Unix time in {}", field, value,
-                   unit == 1s ? "seconds" : "milliseconds");
 }
 
 Result<> CheckSigningTime(std::string_view field, int64_t unix_ms) {

@@ -14,9 +14,6 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
 // Returns the signed paths at which any gateway serves the link's title, or the whole catalog.
 Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link);
 
-// Fails with kInvalidArgument if the `value` of `field`, in multiples of `unit`, is no date from 2000 to 2999. A time
-// in another unit never is.
-Result<> CheckUnixTime(std::string_view field, int64_t value, Duration unit);
 // As CheckUnixTime, for LinkClaims.signed_unix_ms. It also accepts 0 and 1, which stand for a URL without that time.
 Result<> CheckSigningTime(std::string_view field, int64_t unix_ms);
 

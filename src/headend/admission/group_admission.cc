@@ -145,9 +145,11 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   const Reservation reservation = MakeReservation(context_.catalog, record, table_.layout());
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
-  // The holder of a stopping ticket only stores a position, which needs no capacity.
-  if (const auto resource =
-          record.viewer().is_stopping() ? std::nullopt : TryReserveStream(record, reservation, resources)) {
+  // The holder of a stopping ticket only stores a position, which needs no capacity, and a download uses spare
+  // capacity.
+  if (const auto resource = record.viewer().is_stopping() || reservation.is_download
+                                ? std::nullopt
+                                : TryReserveStream(record, reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
     }
@@ -191,7 +193,8 @@ std::optional<Resource> GroupAdmission::TryReplaceStream(StreamId id, const Rese
                                                          const GroupResources& resources) {
   if (FindReservation(id) == nullptr) return TryAddStream(reservation, resources);
   const Reservation previous = *FindReservation(id);
-  if (previous.replica.id == reservation.replica.id && (reservation.is_cdn || !previous.is_cdn) &&
+  if (previous.replica.id == reservation.replica.id && !previous.is_download &&
+      (reservation.is_cdn || !previous.is_cdn) &&
       previous.profile.bits_per_second >= reservation.profile.bits_per_second &&
       previous.profile.mirror_level <= reservation.profile.mirror_level) {
     return std::nullopt;

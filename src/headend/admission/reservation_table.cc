@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kMeanBuffer = 5s;
 constexpr double kDiscardAveragingSeconds = 30;
 
+StreamLoad ComputeReservedLoad(GroupLayout layout, const Reservation& reservation) {
+  return reservation.is_download ? StreamLoad() : ComputeStreamLoad(layout, reservation.profile);
+}
+
 }  // namespace
 
 uint32_t ReplicaCoverage::GetPinnedMirrorLevel() const {
@@ -37,7 +41,7 @@ std::vector<StreamId> ReservationTable::ListStreams(absl::FunctionRef<bool(const
 }
 
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
-  const Entry entry{reservation, ComputeStreamLoad(layout_, reservation.profile), clock_, clock_};
+  const Entry entry{reservation, ComputeReservedLoad(layout_, reservation), clock_, clock_};
   EraseReservation(id);
   entries_.emplace(id, entry);
   AccountEntry(entry, 1);
@@ -74,7 +78,7 @@ void ReservationTable::RepriceReservation(StreamId id, absl::FunctionRef<void(Re
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
   update_price(entry.reservation);
-  entry.load = ComputeStreamLoad(layout_, entry.reservation.profile);
+  entry.load = ComputeReservedLoad(layout_, entry.reservation);
   AccountEntry(entry, 1);
 }
 
@@ -155,13 +159,14 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   const Reservation& reservation = entry.reservation;
+  const bool has_own_load = !reservation.is_cdn && !reservation.is_download;
   (reservation.is_cdn ? cdn_load_ : load_).Add(entry.load, sign);
-  if (reservation.requests_units && !reservation.is_cdn) requested_rate_ += sign * entry.load.played_rate;
+  if (reservation.requests_units && has_own_load) requested_rate_ += sign * entry.load.played_rate;
   ReplicaUsage& usage = replicas_[reservation.replica.id];
   usage.shape = reservation.replica;
   usage.reservation_count += sign;
-  if (!reservation.is_cdn) usage.bits_per_second += sign * reservation.profile.bits_per_second;
-  if (!entry.is_paused && !reservation.is_cdn) {
+  if (has_own_load) usage.bits_per_second += sign * reservation.profile.bits_per_second;
+  if (!entry.is_paused && has_own_load) {
     usage.audience.AddStream(reservation.GetCohortKey(), reservation.profile.bits_per_second, sign);
     usage.playing_load.Add(entry.load, sign);
   }
@@ -169,7 +174,7 @@ void ReservationTable::AccountEntry(const Entry& entry, int sign) {
 
   const auto add_coverage = [&](ReplicaId replica, double demand, uint32_t mirror_level) {
     ReplicaCoverage& coverage = coverages_[replica];
-    if (!reservation.is_cdn) coverage.demand += sign * demand;
+    if (has_own_load) coverage.demand += sign * demand;
     coverage.counts_by_mirror_level.at(mirror_level) += sign;
     if ((coverage.reservation_count += sign) == 0) coverages_.erase(replica);
   };

@@ -46,8 +46,9 @@ struct Reservation {
   std::vector<ReplicaId> covered_replicas;  // The other replicas that the ticket covers.
   // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
   bool pauses_without_connection = false;
-  bool is_cached = false;  // See CohortKey.
-  bool is_cdn = false;     // It loads the group only through the OriginReservation.
+  bool is_cached = false;    // See CohortKey.
+  bool is_cdn = false;       // It loads the group only through the OriginReservation.
+  bool is_download = false;  // It only keeps the replicas, and has no load.
   int64_t admission_unix_us = 0;
   // These three are for MirrorPricing.
   bool requests_units = false;

@@ -78,6 +78,7 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
       .pauses_without_connection = PausesWithoutConnection(record),
       .is_cached = ticket.delivery() == proto::Ticket::GATEWAY && ticket.link_id() != 0,
       .is_cdn = ticket.delivery() == proto::Ticket::CDN,
+      .is_download = ticket.delivery() == proto::Ticket::DOWNLOAD,
       .admission_unix_us = ticket.admission_unix_us(),
       .requests_units = RequestsUnits(ticket)};
   if (reservation.requests_units)

@@ -30,6 +30,12 @@ double GetTrackBitrate(const proto::TitleInfo& version, uint32_t track) {
   return storage.duration_us() > 0 ? GetMeanBitrate(storage) : 0;
 }
 
+bool ExceedsMaxHeight(const proto::TitleInfo& version, uint32_t track, const proto::Ticket& ticket) {
+  const proto::TrackInfo& info = GetTrack(version, track);
+  const bool is_unknown = info.kind() == proto::TrackInfo::VIDEO && info.height() == 0;
+  return ticket.max_height() != 0 && (is_unknown || info.height() > ticket.max_height());
+}
+
 // Returns those of `tracks` that have `kind`, from the highest bitrate down.
 TrackList RankTracks(const proto::TitleInfo& version, TrackList tracks, proto::TrackInfo::Kind kind) {
   std::erase_if(tracks, [&](uint32_t track) { return GetTrack(version, track).kind() != kind; });
@@ -81,6 +87,7 @@ TrackList ListTicketTracks(const proto::TitleInfo& version, const proto::Ticket&
 // Returns those of `offered_tracks` that the viewer of `record` may fetch if `main_track` is its highest.
 TrackList SelectTracks(const proto::TitleInfo& version, TrackList offered_tracks, uint32_t main_track,
                        const proto::StreamRecord& record) {
+  std::erase_if(offered_tracks, [&](uint32_t track) { return ExceedsMaxHeight(version, track, record.ticket()); });
   const bool has_video = GetTrack(version, main_track).kind() == proto::TrackInfo::VIDEO;
   if (!IsAdaptive(record.ticket())) {
     const auto audio = ChooseAudioTrack(version, offered_tracks, main_track, record.viewer().audio_choice());
@@ -199,6 +206,20 @@ Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket&
   return {};
 }
 
+Result<> CheckMaxHeight(const proto::TitleInfo& version, const proto::Ticket& ticket) {
+  if (ticket.max_height() == 0) return {};
+  if (!HasTracks(version)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "cannot limit {} to a height of {}: its tracks are interleaved; run `stripecast titles convert`",
+                     QuoteText(version.name()), ticket.max_height());
+  }
+  const auto exceeds_limit = [&](MainTrack main) { return ExceedsMaxHeight(version, main.track, ticket); };
+  if (!std::ranges::all_of(ListMainTracks(version, ticket), exceeds_limit)) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "rendition {} of {}{} is higher than the max_height of {}",
+                   ticket.rendition(), QuoteText(version.name()), IsAdaptive(ticket) ? ", like each lower one," : "",
+                   ticket.max_height());
+}
+
 std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, const proto::StreamRecord& record,
                                                const GroupLoads& loads) {
   const proto::Ticket& ticket = record.ticket();
@@ -215,6 +236,7 @@ std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, 
 
   std::vector<proto::Ticket> candidates;
   for (const MainTrack main : ListMainTracks(version, ticket)) {
+    if (ExceedsMaxHeight(version, main.track, ticket)) continue;
     const TrackList selected_tracks = SelectTracks(version, offered_tracks, main.track, record);
     std::multimap<std::pair<size_t, double>, proto::Ticket> ordered_candidates;  // By missing tracks, and load.
     for (const auto& [key, replicas] : copies) {

@@ -29,6 +29,9 @@ Result<> CheckAudioChoice(const proto::TitleInfo& version, std::string_view choi
 // Fails with kNotFound if the viewer of `ticket` plays a track that the current revision of `version` lacks.
 Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket& ticket);
 
+// Fails with kPermissionDenied unless `version` has video within the max_height of `ticket` that its viewer can play.
+Result<> CheckMaxHeight(const proto::TitleInfo& version, const proto::Ticket& ticket);
+
 // ListCandidateTickets for a current version with tracks. A ticket that has a track mask belongs to a viewer that
 // continues, and keeps its revision and its main track.
 std::vector<proto::Ticket> ListTrackCandidates(const proto::TitleRecord& title, const proto::StreamRecord& record,

@@ -7,6 +7,7 @@
 #include "headend/catalog/node_directory.h"
 #include "headend/catalog/record_migration.h"
 #include "headend/catalog/replica_reconciler.h"
+#include "headend/catalog/rights_routes.h"
 #include "headend/placement/copy_opener.h"
 #include "headend/placement/preparation_routes.h"
 #include "headend/placement/replica_planner.h"
@@ -25,7 +26,7 @@ constexpr Duration kGaugeDelayPerTitle = 100us;
 
 class CatalogServiceImpl final : public CatalogService {
  public:
-  CatalogServiceImpl(CatalogContext context, ClusterController& controller, ViewerXor viewer_xor)
+  CatalogServiceImpl(CatalogContext context, ClusterController& controller, TitleStreams& streams, ViewerXor viewer_xor)
       : context_(std::move(context)),
         detector_(context_, controller.state()),
         directory_(context_, controller, detector_),
@@ -33,6 +34,7 @@ class CatalogServiceImpl final : public CatalogService {
         abandonment_route_(context_, controller, detector_),
         planner_(context_, viewer_xor),
         catalog_routes_(context_, detector_, controller.commands()),
+        rights_routes_(context_, marker_sender_, controller.commands(), streams),
         preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
     controller.view().SetDamageSource([this] { return SummarizeDamage(context_); });
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
@@ -98,6 +100,7 @@ class CatalogServiceImpl final : public CatalogService {
   OrphanCollector orphan_collector_{context_, detector_};
   CatalogRoutes catalog_routes_;
   IngestRoutes ingest_routes_{context_, detector_, marker_sender_};
+  RightsRoutes rights_routes_;
   PreparationRoutes preparation_routes_;
   bool is_confirming_ = false;
   TimePoint next_gauge_time_;
@@ -109,10 +112,11 @@ class CatalogServiceImpl final : public CatalogService {
 
 Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterController& cluster,
                                                               CatalogStore& store, DemandSource& demand,
-                                                              CatalogOptions options, ViewerXor viewer_xor) {
+                                                              TitleStreams& streams, CatalogOptions options,
+                                                              ViewerXor viewer_xor) {
   return std::make_unique<CatalogServiceImpl>(
       CatalogContext{headend, headend.runtime.loop, cluster.view(), store, demand, std::move(options)}, cluster,
-      viewer_xor);
+      streams, viewer_xor);
 }
 
 }  // namespace stripecast

@@ -87,6 +87,7 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
       title.set_prepared_copy_count(marker.prepared_copy_count());
     }
     title.set_preparation_command(std::max(title.preparation_command(), marker.preparation_command()));
+    if (marker.rights().command() > title.rights().command()) *title.mutable_rights() = marker.rights();
     title.set_first_version(std::max(title.first_version(), marker.first_version()));
 
     proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});

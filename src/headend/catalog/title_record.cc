@@ -117,6 +117,7 @@ proto::ReplicaMarker MakeMarkerHeader(const proto::TitleRecord& title) {
   marker.set_prepared_copy_count(title.prepared_copy_count());
   marker.set_preparation_command(title.preparation_command());
   marker.set_first_version(title.first_version());
+  if (title.has_rights()) *marker.mutable_rights() = title.rights();
   return marker;
 }
 

@@ -4,8 +4,10 @@
 
 #include "auth/ticket_renditions.h"
 #include "base/task_completion.h"
+#include "headend/accounts/account_streams.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
+#include "headend/catalog/title_rights.h"
 #include "protocol/title_tracks.h"
 
 namespace stripecast {
@@ -29,6 +31,22 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   if (IsAdaptive(ticket) || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
     ticket.set_rendition(RankRenditions(*version).front());
   }
+}
+
+bool IsUnderTitleRevocation(const CatalogView& catalog, const proto::StreamRecord& record) {
+  return IsRevokedWithTitle(catalog.FindById(TitleId{record.ticket().title_id()}), GetStartEpoch(record));
+}
+
+// Fails unless the title with `id` is within its availability window.
+Task<> ConfirmWindow(StreamContext context, TitleId id) {
+  const auto check_window = [&] {
+    const proto::TitleRecord* title = context.catalog.FindById(id);
+    return title == nullptr ? Result<>() : CheckWindow(*title, context.loop.GetWallTime());
+  };
+  if (check_window()) co_return {};
+  // A refusal ends the viewer, and the window may just have been extended.
+  co_await CallAsync(&CatalogView::Refresh, context.catalog);
+  co_return check_window();
 }
 
 }  // namespace
@@ -64,6 +82,8 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 Task<proto::StreamRecord> StreamCoordinator::AcceptReservation(Operation::Reserve reserve) {
   proto::StreamRecord& record = *reserve.mutable_record();
   proto::Ticket& ticket = *record.mutable_ticket();
+  const Result<> available = co_await ConfirmWindow(context_, TitleId{ticket.title_id()});
+  if (!available) co_return ForwardError(available);
   // The sender's catalog may be later than this one, or so much older that it has chosen replicas which are about to be
   // deleted for lack of pins.
   if (!AreReplicasServing(context_.catalog, ticket)) co_await CallAsync(&CatalogView::Refresh, context_.catalog);
@@ -132,6 +152,14 @@ Task<proto::StreamRecord> StreamCoordinator::FollowPointer(GroupIndex group, Ope
 
 Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& operation, LocatedStream stream) {
   const proto::StreamRecord& record = stream.record;
+  if (operation.has_admit() || operation.has_resume() || operation.has_renew()) {
+    Result<> permitted = co_await ConfirmWindow(context_, TitleId{record.ticket().title_id()});
+    if (permitted && operation.has_renew())
+      permitted = CheckHardEnd(record.ticket().end_unix_s(), context_.loop.GetWallTime());
+    if (!permitted) co_return ForwardError(permitted);
+  }
+  if (record.ticket().resume_epoch() != 0 && IsUnderTitleRevocation(context_.catalog, record))
+    stream.record.set_is_revoked(true);
   const auto is_listed = [&] { return FindRendition(context_.catalog, record.ticket()) != nullptr; };
   const auto decide_transition = [&] {
     const Reservation* reservation = admission_.FindReservation(StreamId{operation.stream_id()});
@@ -202,6 +230,11 @@ Task<proto::StreamRecord> StreamCoordinator::RegisterGrant(proto::StreamRecord r
   copier_.TrackStream(id);
   const auto registration = co_await registry_.RegisterStream(record);
   if (!registration) co_return ForwardError(registration);
+  if (IsUnderTitleRevocation(context_.catalog, record)) {
+    auto revoked = co_await RevokeStream(std::move(record));
+    if (!revoked) co_return revoked;
+    co_return MakeError(ErrorCode::kPermissionDenied, "all streams of the title were revoked during the request");
+  }
   if (registration->is_revoked) {
     auto revoked = co_await RevokeStream(std::move(record));
     co_return revoked ? MakeRevokedUrlError() : revoked;

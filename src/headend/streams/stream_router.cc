@@ -201,6 +201,8 @@ Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord 
                         title.name());
   if (const auto checked = CheckTracksRemain(*FindCurrentVersion(title), ticket); !checked)
     co_return ForwardError(checked);
+  if (const auto checked = CheckMaxHeight(*FindCurrentVersion(title), ticket); !checked)
+    co_return ForwardError(checked);
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
   ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);

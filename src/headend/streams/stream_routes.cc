@@ -11,11 +11,13 @@
 #include "headend/admission/group_admission.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
+#include "headend/catalog/title_rights.h"
 #include "headend/cluster/command_order.h"
 #include "headend/streams/stream_id.h"
 #include "headend/streams/stream_transition.h"
 #include "protocol/experience.h"
 #include "protocol/proto_json.h"
+#include "protocol/unix_time.h"
 
 namespace stripecast {
 namespace {
@@ -37,7 +39,11 @@ Result<Request> ParseRequest(const ApiCall& call) {
 }
 
 // `request` is an AdmitRequest or a ResumeRequest. The result lacks max_streams.
-Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t request_id, PeerMonitor& peers) {
+Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t request_id, PeerMonitor& peers,
+                                               WallTime now) {
+  Result<> checked = request.end_unix_s() == 0 ? Result<>() : CheckUnixTime("end_unix_s", request.end_unix_s(), 1s);
+  if (checked) checked = CheckHardEnd(request.end_unix_s(), now);
+  if (!checked) return ForwardError(checked);
   const Duration age = request.age_ms() * 1ms;
   if (age > kMaxRequestAge) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -54,7 +60,10 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
-  if (request.delivery() > proto::Ticket::CDN)
+  viewer.set_end_unix_s(request.end_unix_s());
+  viewer.set_max_height(request.max_height());
+  // Only a gateway keeps a download within the spare capacity.
+  if (request.delivery() > (request.link_id() == 0 ? proto::Ticket::CDN : proto::Ticket::DOWNLOAD))
     return MakeError(ErrorCode::kInvalidArgument, "the field \"delivery\" must be push, gateway, direct or cdn");
   viewer.set_delivery(request.is_adaptive() && !IsAdaptive(request) ? proto::Ticket::GATEWAY : request.delivery());
   viewer.set_audio(GetAudioReservation(request));
@@ -193,6 +202,11 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   if (ticket.delivery() == proto::Ticket::DIRECT && !view->HasPublicUrls()) ticket.set_delivery(proto::Ticket::GATEWAY);
   ticket.set_expiry_unix_s((context.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
   const proto::TitleRecord& title = *context.catalog.FindById(TitleId{ticket.title_id()});
+  if (const auto end_unix_s = FindHardEnd(title, ticket.end_unix_s());
+      end_unix_s && end_unix_s <= ticket.expiry_unix_s()) {
+    ticket.set_expiry_unix_s(*end_unix_s);
+    ticket.set_has_hard_expiry(true);
+  }
   const proto::TitleInfo& version = *FindVersion(title, ticket.title_version());
 
   proto::GrantInfo grant;
@@ -254,7 +268,7 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
 Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
   const auto request = ParseRequest<proto::AdmitRequest>(call);
   if (!request) co_return ForwardError(request);
-  auto viewer = MakeViewerRequest(*request, request->admission_id(), peers_);
+  auto viewer = MakeViewerRequest(*request, request->admission_id(), peers_, context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
   viewer->set_max_streams(request->max_streams());
   auto admit = MakeAdmission(context_.catalog, *request);
@@ -334,7 +348,8 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
 Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   const auto request = ParseRequest<proto::ResumeRequest>(call);
   if (!request) co_return ForwardError(request);
-  auto viewer = MakeViewerRequest(*request, MakeResumeId(request->client_id(), request->sequence()), peers_);
+  auto viewer = MakeViewerRequest(*request, MakeResumeId(request->client_id(), request->sequence()), peers_,
+                                  context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
   if (request->has_max_streams()) viewer->set_max_streams(request->max_streams());
   if (!request->audio().empty()) {
@@ -444,7 +459,7 @@ Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& recor
   info.set_rendition(ticket.rendition());
   info.set_group(ticket.group());
   info.set_position_s(ToSeconds(GetResumePosition(catalog, record)));
-  info.set_state(GetStateName(record));
+  info.set_state(IsRevokedWithTitle(title, GetStartEpoch(record)) ? "revoked" : GetStateName(record));
   info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
   info.set_viewer_epoch(record.viewer_epoch());
   info.set_resume_epoch(ticket.resume_epoch());

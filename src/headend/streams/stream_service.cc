@@ -8,6 +8,7 @@
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/hint_store.h"
 #include "headend/streams/position_exporter.h"
+#include "headend/streams/rights_enforcer.h"
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_evacuator.h"
 #include "headend/streams/stream_routes.h"
@@ -52,6 +53,7 @@ struct OwnedGroup {
         coordinator(context, services.router, services.registry, services.limiter, quorum, admission, copier),
         evacuator(context, group, admission, services.execute,
                   std::bind_front(&ExperienceCollector::ForgetStream, &experience)),
+        enforcer(context, group, admission, services.execute),
         mover(context, services.shards, group),
         balancer(context, services.shards, services.witness, quorum),
         limit_checks(services.limiter.CheckAccountsOfGroup(group)),
@@ -70,6 +72,7 @@ struct OwnedGroup {
   GroupAdmission admission;
   StreamCoordinator coordinator;
   StreamEvacuator evacuator;
+  RightsEnforcer enforcer;
   ShardMover mover;
   ShardBalancer balancer;
   Task<> limit_checks;
@@ -134,6 +137,25 @@ class StreamServiceImpl final : public StreamService {
     return group == nullptr ? std::nullopt : std::optional(group->admission.GetFeedCapacity());
   }
 
+  uint64_t ReadStartClock() override { return peers_.ReadStartClock(); }
+
+  Task<> EnforceRights(proto::TitleRecord title) override {
+    proto::StreamOperation operation;
+    operation.set_enforced_title_id(title.title_id());
+    std::map<GroupIndex, Task<proto::StreamRecord>> calls;
+    for (const proto::ReplicaRecord& replica : title.replicas()) {
+      const GroupIndex group = replica.info().group();
+      if (replica.version() != 0 && replica.state() != proto::REPLICA_STATE_DELETED && !calls.contains(group))
+        calls.emplace(group, router_.SendOperation(group, operation));
+    }
+    Result<> result;
+    for (const auto& [group, call] : calls) {
+      const auto enforced = co_await call;
+      if (!enforced) result = ForwardError(enforced);
+    }
+    co_return result;
+  }
+
  private:
   OwnedGroup* FindRecoveredGroup(GroupIndex index) {
     const auto group = groups_.find(index);
@@ -165,11 +187,14 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    group->coordinator.ExecuteOperation(std::move(operation), [group, entry](Result<proto::StreamRecord> record) {
+    RecordCompletion finish = [group, entry](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
       completion(std::move(record));
-    });
+    };
+    if (operation.has_enforced_title_id())
+      return group->enforcer.EnforceRights(TitleId{operation.enforced_title_id()}, std::move(finish));
+    group->coordinator.ExecuteOperation(std::move(operation), std::move(finish));
   }
 
   AdmissionOptions options_;

@@ -25,6 +25,8 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
   record.mutable_ticket()->set_delivery(request.delivery());
+  record.mutable_ticket()->set_end_unix_s(request.end_unix_s());
+  record.mutable_ticket()->set_max_height(request.max_height());
   if (RequestsUnits(request)) record.mutable_ticket()->clear_has_prefix_xor();
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
@@ -57,6 +59,7 @@ class GrantDecision {
     ChooseReservation(/*needs_other=*/!has_rendition || ChangesPrice(request));
     const bool is_same_viewer = IsTicketCurrent() && request.delivery() == ticket_.delivery() &&
                                 request.link_id() == ticket_.link_id() &&
+                                request.end_unix_s() == ticket_.end_unix_s() &&
                                 (request.audio_choice().empty() || request.audio_choice() == viewer_.audio_choice());
     if (is_same_viewer && record_.sequence() == 0) return Grant(Succession::kSameTicket);
     viewer_.set_admission_id(request.request_id());
@@ -153,10 +156,12 @@ class GrantDecision {
   [[nodiscard]] std::string FormatStreamId() const { return FormatId(GetStreamId(record_)); }
 
   // A loader holds no XOR of earlier units, so its reconstructions cost more than such a ticket has reserved.
-  // A stream behind a CDN has no reservation of its own.
+  // A stream behind a CDN has no reservation of its own, nor has a download. Another max_height needs other tracks.
   [[nodiscard]] bool ChangesPrice(const proto::ViewerRequest& request) const {
     return (RequestsUnits(request) && ticket_.has_prefix_xor()) ||
-           (request.delivery() == proto::Ticket::CDN) != (ticket_.delivery() == proto::Ticket::CDN);
+           (request.delivery() != ticket_.delivery() &&
+            std::max(request.delivery(), ticket_.delivery()) >= proto::Ticket::CDN) ||
+           request.max_height() != ticket_.max_height();
   }
 
   [[nodiscard]] Result<> CheckAccess(const proto::ViewerRequest& request) const {

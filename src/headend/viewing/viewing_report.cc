@@ -15,7 +15,8 @@ double ConvertToSeconds(int64_t milliseconds) { return static_cast<double>(milli
 
 Result<absl::CivilDay> ParseDay(std::string_view parameter, std::string_view text, absl::CivilDay default_day) {
   if (text.empty()) return default_day;
-  if (absl::CivilDay day; absl::ParseCivilTime(std::string(text), &day) && absl::FormatCivilTime(day) == text) return day;
+  if (absl::CivilDay day; absl::ParseCivilTime(std::string(text), &day) && absl::FormatCivilTime(day) == text)
+    return day;
   return MakeError(ErrorCode::kInvalidArgument, "the parameter \"{}\" is {}; expected a date such as 2027-01-31",
                    parameter, QuoteText(text));
 }

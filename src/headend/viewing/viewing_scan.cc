@@ -6,7 +6,11 @@ namespace stripecast {
 
 ViewingScan::ViewingScan(StreamContext context, ShardClient& shards, AccountDirectory& directory, uint32_t first_bucket,
                          Filter filter)
-    : context_(context), shards_(shards), directory_(directory), next_bucket_(first_bucket), filter_(std::move(filter)) {}
+    : context_(context),
+      shards_(shards),
+      directory_(directory),
+      next_bucket_(first_bucket),
+      filter_(std::move(filter)) {}
 
 Task<RecordList> ViewingScan::ReadStreams() {
   if (table_ == nullptr) {
@@ -24,7 +28,8 @@ Task<RecordList> ViewingScan::ReadStreams() {
   if (const Result<> checked = scans_.size() < group_count ? CheckQuorums() : Result<>(); !checked)
     co_return ForwardError(checked);
   if (table_ != shards_.table())
-    co_return MakeError(ErrorCode::kUnavailable, "cannot read the viewing records: the account shards have moved; retry");
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot read the viewing records: the account shards have moved; retry");
 
   next_bucket_ = kBucketCount;
   for (const auto& [group, scan] : scans_) next_bucket_ = std::min(next_bucket_, scan.next_bucket());

@@ -95,8 +95,10 @@ void GatewayConnection::HandleUpdate(const proto::WatchUpdate& update) {
   if (watch.deferred_update) {
     if (update.hold_ms() != 0) watch.deferred_update->set_hold_ms(update.hold_ms());
     // A mere sample must not replace a position.
-    const bool is_position = update.position().id() != 0 || update.position().generation() != 0 || !update.position().has_sample();
-    if (update.has_position() && (is_position || !watch.deferred_update->has_position())) *watch.deferred_update->mutable_position() = update.position();
+    const bool is_position =
+        update.position().id() != 0 || update.position().generation() != 0 || !update.position().has_sample();
+    if (update.has_position() && (is_position || !watch.deferred_update->has_position()))
+      *watch.deferred_update->mutable_position() = update.position();
     return;
   }
   if (update.hold_ms() != 0 && CheckWatch(watch)) HoldStream(watch, update.hold_ms() * 1ms);

@@ -153,7 +153,8 @@ Result<> UnitExchange::StartDelivery(const ReplicaHandle& replica) {
   }
 
   context_.positions.RecordUse(lease_.attachment_id, signed_ticket_);
-  if (!is_head_request_) RecordRequest(replica);
+  // A download has no playhead, and must not count in the forecast.
+  if (!is_head_request_ && ticket_.delivery() != proto::Ticket::DOWNLOAD) RecordRequest(replica);
   // Admission has reserved a reconstruction only at the planned sender.
   if (plan->sender != own_slot_ || is_head_request_) urgency_.demotion_end_time = TimePoint::max();
   plan->offset = range->begin;

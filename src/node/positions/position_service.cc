@@ -210,6 +210,7 @@ class PositionServiceImpl final : public PositionService {
     if (!IsAdaptive(successor)) successor.clear_lower_renditions();
     successor.set_delivery(ticket.delivery());
     successor.set_expiry_unix_s(ticket.expiry_unix_s());
+    successor.set_has_hard_expiry(ticket.has_hard_expiry());
     proto::Redirect redirect;
     redirect.set_ticket(SignTicket(keys_, successor));
     *redirect.mutable_group() = *group;
@@ -332,6 +333,7 @@ class PositionServiceImpl final : public PositionService {
     proto::StreamRecord initial_record;
     *initial_record.mutable_ticket() = ticket;
     initial_record.mutable_ticket()->clear_expiry_unix_s();
+    initial_record.mutable_ticket()->clear_has_hard_expiry();
     initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
     initial_record.mutable_viewer()->set_ticket_epoch(0);  // Only an owner's write has the viewer.
     SetPositionVersion({}, initial_record);

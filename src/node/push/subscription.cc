@@ -33,7 +33,7 @@ Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_
       owner_(owner),
       id_(id),
       owned_channel_(std::make_unique<Channel>(context.node.runtime.loop, std::move(connection))),
-      idle_timer_(context.node.runtime.loop.CreateTimer([this] { End(); })),
+      idle_timer_(context.node.runtime.loop.CreateTimer([this] { OnIdleTimerExpired(); })),
       activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
   channel_.SetHandler(*this, {.max_message_length = 8192});
   idle_timer_->StartAfter(kHandshakeTimeout);
@@ -69,7 +69,7 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   auto& message = *google::protobuf::Arena::CreateMessage<proto::ViewerMessage>(&arena);
   if (!ParseMessage(bytes, message)) return Reject({ErrorCode::kInvalidArgument, "malformed message"});
-  idle_timer_->StartAt(now + kIdleTimeout);
+  RestartIdleTimer(now);
   if (message.is_probe() && is_authenticated_) SendNotice();
   if (pusher_) return ApplyMessage(message);
 
@@ -81,6 +81,7 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   }
   if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
   channel_.MarkAuthenticated();
+  RestartIdleTimer(now);
   TryActivate();
 }
 
@@ -256,8 +257,20 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .mirror_level = std::min(used_level, stored_level),
                                      .new_phase = new_phase,
- .sample = std::move(sample)},
+                                     .sample = std::move(sample)},
                                     std::move(on_durable));
+}
+
+void Subscription::RestartIdleTimer(TimePoint now) {
+  if (!ticket_.has_hard_expiry()) return idle_timer_->StartAt(now + kIdleTimeout);
+  const Duration remaining_time = WallTime(ticket_.expiry_unix_s() * 1s) - context_.node.runtime.loop.GetWallTime();
+  idle_timer_->StartAt(context_.node.runtime.loop.Now() + std::min<Duration>(kIdleTimeout, remaining_time + 1ms));
+}
+
+void Subscription::OnIdleTimerExpired() {
+  const bool has_expired = context_.node.runtime.loop.GetWallTime() >= WallTime(ticket_.expiry_unix_s() * 1s);
+  // The viewer renews its ticket, which succeeds if the title's window has been extended.
+  ticket_.has_hard_expiry() && has_expired ? Reject({ErrorCode::kUnauthenticated, "the ticket has expired"}) : End();
 }
 
 void Subscription::End() {

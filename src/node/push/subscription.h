@@ -50,6 +50,9 @@ class Subscription final : private Channel::Handler {
   void ApplyMessage(const proto::ViewerMessage& message);
   uint32_t GetAvailableMirrorLevel();
   void RecordPosition(const proto::ViewerMessage& message);
+  // It expires at the ticket's hard expiry at the latest.
+  void RestartIdleTimer(TimePoint now);
+  void OnIdleTimerExpired();
   void End();
 
   const DeliveryContext& context_;

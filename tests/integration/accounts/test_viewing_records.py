@@ -60,5 +60,5 @@ def test_known_play_times_survive_the_death_of_a_gateway_and_of_all_servers(
     response = cluster.request("GET", cluster.headend_urls[0] + "/v1/viewing-totals?format=csv")
     assert response.headers["content-type"] == "text/csv; charset=utf-8"
     assert response.body.decode().splitlines()[0] == text.splitlines()[0]
-    assert "\"'=1+1\"" in cluster.run("viewings", "list", "--csv").stdout
+    assert '"\'=1+1"' in cluster.run("viewings", "list", "--csv").stdout
     assert "kept for 32 days" in cluster.attempt("viewings", "totals", "--from", "2020-01-01").stderr

@@ -1,0 +1,123 @@
+#include "headend/catalog/rights_routes.h"
+
+#include "base/quote.h"
+#include "protocol/catalog_stamp.h"
+#include "protocol/title_name.h"
+#include "protocol/unix_time.h"
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kPattern = "/v1/titles/{name}/rights";
+constexpr const char* kFromField = "available_from_unix_s";
+constexpr const char* kUntilField = "available_until_unix_s";
+
+// Both fields are required, because a backend that lacks a value often omits its field, which must not open the title.
+Result<int64_t> GetBound(const ApiCall& call, const std::string& field) {
+  const auto unix_s = call.GetField<int64_t>(field);
+  const Result<> checked = unix_s.value_or(0) == 0 ? Result<>() : CheckUnixTime(field, *unix_s, 1s);
+  return checked ? unix_s : ForwardError(checked);
+}
+
+}  // namespace
+
+RightsRoutes::RightsRoutes(const CatalogContext& context, MarkerSender& marker_sender, CommandOrder& commands,
+                           TitleStreams& streams)
+    : context_(context), marker_sender_(marker_sender), streams_(streams) {
+  JsonApi& api = context.headend.api;
+  api.AddRoute("GET", kPattern, Role::kIngest, [this](const ApiCall& call) {
+    calls_.AddTask(ReplyWithWindow(call, CallAsync(&CatalogStore::Refresh, context_.store)));
+  });
+  api.AddRoute("PUT", {kPattern, {kFromField, kUntilField}, {kCommandParameter}}, Role::kIngest,
+               [this, &commands](const ApiCall& call) {
+                 commands.RunCommand(call, [this](const ApiCall& numbered, uint64_t command) {
+                   calls_.AddTask(ReplyWithWindow(numbered, SetWindow(numbered, command)));
+                 });
+               });
+  api.AddRoute("DELETE", {"/v1/titles/{name}/streams", {}, {kCommandParameter}}, Role::kBackend,
+               [this, &commands](const ApiCall& call) {
+                 commands.RunCommand(call, [this](const ApiCall& numbered, uint64_t command) {
+                   calls_.AddTask(ReplyWithWindow(numbered, RevokeStreams(numbered.GetParameter("name"), command)));
+                 });
+               });
+}
+
+Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
+  const std::string name = call.GetParameter("name");
+  Result<> result = co_await preparation;
+  if (result) result = ValidateTitleName(name);
+  if (result) result = context_.CheckComplete();
+  const proto::TitleRecord* title = context_.store.FindByName(name);
+  if (result)
+    result = title == nullptr ? context_.store.ExplainMissingTitle(name) : context_.store.CheckTitleIsCurrent(*title);
+  if (!result) {
+    call.Fail(ForwardError(result));
+    co_return {};
+  }
+  call.Reply({{"name", title->name()},
+              {kFromField, title->rights().available_from_unix_s()},
+              {kUntilField, title->rights().available_until_unix_s()},
+              {"is_saved", GetNamedVersion(*title) != 0}});
+  co_return {};
+}
+
+Task<> RightsRoutes::SetWindow(ApiCall call, uint64_t command) {
+  const auto from_unix_s = GetBound(call, kFromField);
+  if (!from_unix_s) co_return ForwardError(from_unix_s);
+  const auto until_unix_s = GetBound(call, kUntilField);
+  if (!until_unix_s) co_return ForwardError(until_unix_s);
+  if (*until_unix_s != 0 && *until_unix_s <= *from_unix_s) {
+    co_return MakeError(ErrorCode::kInvalidArgument, R"(the field "{}" is {}, which is not after "{}", {})",
+                        kUntilField, *until_unix_s, kFromField, *from_unix_s);
+  }
+  const RightsEdit edit = [command, from = *from_unix_s, until = *until_unix_s](proto::TitleRecord& title) {
+    proto::TitleRights& rights = *title.mutable_rights();
+    const bool is_repetition = rights.available_from_unix_s() == from && rights.available_until_unix_s() == until;
+    rights.set_available_from_unix_s(from);
+    rights.set_available_until_unix_s(until);
+    return CheckCommandOrder(command, rights.command(), is_repetition);
+  };
+  co_return co_await ChangeRights(call.GetParameter("name"), command, edit);
+}
+
+Task<> RightsRoutes::RevokeStreams(std::string name, uint64_t command) {
+  const RightsEdit edit = [this, command](proto::TitleRecord& title) -> Result<> {
+    // A deleted title may still have viewers.
+    if (title.last_version() == 0) return context_.store.ExplainMissingTitle(title.name());
+    proto::TitleRights& rights = *title.mutable_rights();
+    // A repetition must not revoke the streams that have started since the first attempt.
+    if (command != rights.command())
+      rights.set_revocation_epoch(std::max(rights.revocation_epoch(), streams_.ReadStartClock()));
+    return CheckCommandOrder(command, rights.command());
+  };
+  co_return co_await ChangeRights(std::move(name), command, edit);
+}
+
+Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, RightsEdit edit) {
+  if (auto valid = ValidateTitleName(name); !valid) co_return valid;
+  // That entry keeps the numbers of all commands for titles rising through a loss of etcd.
+  const CatalogStore::StateEdit record_command = [command](CatalogStore::StateDraft& draft) {
+    MergeStampEntry(*draft.state.mutable_stamp(), MakeStampEntry({proto::StampEntry::PREPARATION_REQUEST}, command));
+    return Result<>();
+  };
+  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, record_command);
+  if (!result) co_return result;
+  const CatalogStore::TitleEdit edit_title = [command, edit](CatalogStore::Draft& draft) {
+    Result<> edited = edit(draft.title);
+    draft.title.mutable_rights()->set_command(command);
+    return edited;
+  };
+  result = co_await CallAsync(&CatalogStore::UpdateNamedTitle, context_.store, name, /*prefers_exact_name=*/false,
+                              edit_title);
+  if (!result) co_return result;
+  const proto::TitleRecord* stored = context_.store.FindByName(name);
+  if (stored == nullptr || stored->rights().command() < command)
+    co_return MakeError(ErrorCode::kUnavailable, "etcd was rolled back during the change of {}; retry",
+                        QuoteText(name));
+  const proto::TitleRecord title = *stored;
+  if (title.current_version() != 0) result = co_await marker_sender_.StorePreparation(title);
+  const Result<> enforced = co_await streams_.EnforceRights(title);
+  co_return result ? enforced : result;
+}
+
+}  // namespace stripecast

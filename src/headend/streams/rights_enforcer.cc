@@ -1,0 +1,77 @@
+#include "headend/streams/rights_enforcer.h"
+
+#include "base/task_completion.h"
+#include "headend/catalog/title_rights.h"
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+// The operations share the owner's queue with resumes.
+constexpr size_t kBatchSize = 256;
+
+}  // namespace
+
+void RightsEnforcer::EnforceRights(TitleId id, RecordCompletion done) {
+  requests_.AddTask(ReportCompletion(RefreshAndEndStreams(id), std::move(done)));
+}
+
+Task<> RightsEnforcer::RunRounds() {
+  while (true) {
+    co_await SleepFor(context_.loop, kRoundInterval);
+    if (!admission_.IsRecovered()) continue;
+    std::set<TitleId> ids;
+    for (const auto& [replica, usage] : admission_.table().replicas()) {
+      const proto::TitleRecord* title = context_.catalog.FindByReplica(replica);
+      if (title != nullptr && title->has_rights()) ids.insert(TitleId{title->title_id()});
+    }
+    for (const TitleId id : ids) co_await EndStreams(id);
+  }
+}
+
+Task<proto::StreamRecord> RightsEnforcer::RefreshAndEndStreams(TitleId id) {
+  Result<> result = co_await CallAsync(&CatalogView::Refresh, context_.catalog);
+  if (result) result = co_await EndStreams(id);
+  // A later owner may have admitted streams that this one does not know.
+  if (result && !admission_.HasLease())
+    result = MakeError(ErrorCode::kUnavailable, "too few nodes of group {} answer its owner; retry", group_);
+  co_return result ? Result<proto::StreamRecord>() : ForwardError(result);
+}
+
+Task<> RightsEnforcer::EndStreams(TitleId id) {
+  const proto::TitleRecord* title = context_.catalog.FindById(id);
+  if (title == nullptr) co_return {};
+  const bool is_closed = !CheckWindow(*title, context_.loop.GetWallTime());
+  const uint64_t revocation_epoch = title->rights().revocation_epoch();
+  const bool has_new_revocation = revocation_epoch > enforced_epochs_[id];
+  if (!is_closed && !has_new_revocation) co_return {};
+  const std::vector<StreamId> stream_ids = admission_.table().ListStreams(
+      [title](const Reservation& reservation) { return FindReplica(*title, reservation.replica.id) != nullptr; });
+
+  Result<> result;
+  for (size_t index = 0; has_new_revocation && index < stream_ids.size();) {
+    TaskGroup batch;
+    for (const size_t end = std::min(index + kBatchSize, stream_ids.size()); index < end; ++index)
+      batch.AddTask(ReconcileStream(stream_ids[index]));
+    const Result<> reconciled = co_await batch.WaitForResult();
+    if (!reconciled) result = reconciled;
+  }
+  if (result) enforced_epochs_[id] = std::max(enforced_epochs_[id], revocation_epoch);
+  for (const StreamId stream_id : stream_ids) {
+    if (is_closed) admission_.ReleaseStream(stream_id, UINT64_MAX);
+  }
+  co_return result;
+}
+
+Task<> RightsEnforcer::ReconcileStream(StreamId id) {
+  proto::StreamOperation operation;
+  operation.set_group(group_);
+  operation.set_stream_id(std::to_underlying(id));
+  operation.mutable_reconcile();
+  const auto record = co_await CallAsync<proto::StreamRecord>(execute_, std::move(operation));
+  // An admission that has not stored its record yet checks the rights afterwards.
+  co_return record || record.error().code == ErrorCode::kNotFound ? Result<>() : ForwardError(record);
+}
+
+}  // namespace stripecast
