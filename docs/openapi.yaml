@@ -45,6 +45,9 @@ paths:
                 max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
                 expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
                 cdn: {type: boolean, default: false, description: "The link's media is for [a CDN](cdn.md), which may store it for all viewers."}
+                download: {type: boolean, default: false, description: "The link's streams use only spare capacity, and no `max_streams` counts them. It excludes `cdn` and `max_streams`."}
+                end_unix_s: {type: integer, description: "If not 0, the link and its playbacks end then, even while they play."}
+                max_height: {type: integer, description: "If not 0, its playbacks get no higher picture, in pixels. A title with interleaved tracks is then refused."}
       responses:
         "200":
           description: Paths that are valid on every gateway. The last two require a title.
@@ -311,6 +314,8 @@ paths:
                 age_ms: {type: integer, description: As for an admission.}
                 audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
                 max_link_streams: {x-internal: true, type: integer, description: As for an admission.}
+                end_unix_s: {type: integer, description: As for an admission. The previous viewer's does not apply.}
+                max_height: {type: integer, description: As for an admission. The previous viewer's does not apply.}
                 allow_stale_position:
                   type: boolean
                   description: If the exact position is only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older.
@@ -730,6 +735,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/rights:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      operationId: getTitleRights
+      summary: Get a title's availability window
+      security: [{ingest: []}]
+      responses:
+        "200": {$ref: "#/components/responses/TitleRights"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setTitleRights
+      summary: Set a title's [availability window](rights-and-reports.md)
+      description: The title need not be saved yet. The window stays with its name through replacement and deletion.
+      security: [{ingest: []}]
+      parameters: [{$ref: "#/components/parameters/Command"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [available_from_unix_s, available_until_unix_s]
+              properties:
+                available_from_unix_s: {type: integer, description: 0 is no bound.}
+                available_until_unix_s: {type: integer, description: 0 is no bound.}
+      responses:
+        "200": {$ref: "#/components/responses/TitleRights"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/streams:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    delete:
+      operationId: revokeTitleStreams
+      summary: Revoke all streams that a title has had so far
+      description: >-
+        Signed URLs can still start new ones. After `unavailable`, the streams of a group that did not answer end when it
+        returns.
+      security: [{backend: []}]
+      parameters: [{$ref: "#/components/parameters/Command"}]
+      responses:
+        "200": {$ref: "#/components/responses/TitleRights"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/titles/{name}/ingests:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     post:
@@ -887,6 +933,17 @@ components:
     Stream:
       description: The stream's record.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+    TitleRights:
+      description: The title's availability window. A time of 0 is no bound.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              name: {type: string}
+              available_from_unix_s: {type: integer}
+              available_until_unix_s: {type: integer}
+              is_saved: {type: boolean, description: False if the name has no title at present.}
     StreamList:
       description: From the latest start or resume to the earliest.
       content:
@@ -1190,6 +1247,8 @@ components:
         link_signed_unix_ms: {x-internal: true, type: integer, format: int64, description: "From that URL's claims. A time in another unit gets 400. Fails with 403 if the URL or its account was revoked since, and with `unavailable` if that is unknown."}
         age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start.", maximum: 3600000}
         max_link_streams: {x-internal: true, type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
+        end_unix_s: {type: integer, description: "If not 0, the viewer gets no media from then on, and its renewals get 403."}
+        max_height: {type: integer, description: "If not 0, the ticket covers no higher picture, in pixels. It fails with 403 if none remains, or if the title's tracks are interleaved."}
         allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}
         admission_id:
           type: string

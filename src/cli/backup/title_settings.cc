@@ -10,9 +10,14 @@ struct TitleSetting {
   std::string route;
   std::vector<std::string> fields;
   bool precedes_title = false;
+  bool requires_all_fields = false;
 };
 
-const std::vector<TitleSetting> kTitleSettings = {{"preparation", {"viewers", "replicas"}}};
+const std::vector<TitleSetting> kTitleSettings = {{"preparation", {"viewers", "replicas"}},
+                                                  {"rights",
+                                                   {"available_from_unix_s", "available_until_unix_s"},
+                                                   /*precedes_title=*/true,
+                                                   /*requires_all_fields=*/true}};
 
 Task<Json> CallRoute(HeadendClient& headends, const std::string& name, const std::string& route, Json body) {
   ApiRequest request{.method = body.is_null() ? "GET" : "PUT",
@@ -34,6 +39,9 @@ Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::Libra
       if (response->at(field) != 0) body[field] = response->at(field);
     }
     if (body.is_null()) continue;
+    for (const std::string& field : setting.fields) {
+      if (setting.requires_all_fields) body[field] = response->at(field);
+    }
     proto::LibrarySnapshot::Setting& stored = *title.add_settings();
     stored.set_route(setting.route);
     stored.set_body(SerializeJson(body));

@@ -17,8 +17,8 @@ constexpr int kUsageExitStatus = 2;
 void AddAllCommands(CLI::App& app, CommandContext& context) {
   for (const auto add_commands :
        {AddClusterCommands, AddStatusCommands, AddIngestCommand, AddPlayCommand, AddExportCommand, AddBackupCommands,
-        AddUrlCommand, AddCatalogCommands, AddStreamCommands, AddAccountCommands, AddViewingCommands, AddGroupCommands, AddNodeCommands,
-        AddSizeCommand, AddCredentialCommands}) {
+        AddUrlCommand, AddCatalogCommands, AddStreamCommands, AddAccountCommands, AddViewingCommands, AddGroupCommands,
+        AddNodeCommands, AddSizeCommand, AddCredentialCommands}) {
     add_commands(app, context);
   }
 }

@@ -24,7 +24,7 @@ constexpr Duration kAwaitedUnitSlack = 3s;
 constexpr Duration kPrefetchSlack = 4s;
 // Nodes use only spare capacity for a unit that is due after a viewer's buffer, and a fetch times out before this one
 // is.
-constexpr Duration kDownloadSlack = UnitFetch::kTimeout + (2 * kViewerBuffer);
+constexpr Duration kDownloadSlack = 60s;
 constexpr Duration kOriginRetryDelay = 100ms;
 
 }  // namespace

@@ -41,6 +41,10 @@ class ViewingRoutesTest : public AccountTest {
     SetOwner(2, 1);
     world.RunFor(10s);
   }
+  void StopGroup(GroupIndex group) {
+    for (auto& node : nodes[group]) node.reset();
+    for (auto& headend : headends) headend->groups.at(group).unreachable_slots = kAllSlots;
+  }
   // Reports twice a second to half of the nodes in turn.
   void Play(const Admission& admission, Duration duration, bool is_closed) {
     const WallTime start_time = client_process.loop().GetWallTime();
@@ -87,12 +91,12 @@ TEST_F(ViewingRoutesTest, TheLossOfOneOfThreeGroupsMarksItsPlayingStreamsAsStale
   for (int index = 0; index < 8; ++index) Play(AdmitStream().value(), 2s, /*is_closed=*/true);
   Play(AdmitStream().value(), 40s, /*is_closed=*/false);
   EXPECT_EQ(GetTotal().at("watched_s"), 56);
-  for (auto& node : nodes[0]) node.reset();
+  StopGroup(0);
   const Json total = GetTotal();
   EXPECT_EQ(total.at("stream_count"), 9);
   EXPECT_TRUE(total.at("is_stale"));
   EXPECT_GE(total.at("watched_s"), 16 + 25);
-  for (auto& node : nodes[1]) node.reset();
+  StopGroup(1);
   EXPECT_EQ(SendRequest({.target = "/v1/viewing-totals"}).error().code, ErrorCode::kUnavailable);
 }
 

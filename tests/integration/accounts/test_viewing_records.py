@@ -26,7 +26,7 @@ def test_known_play_times_survive_the_death_of_a_gateway_and_of_all_servers(
 ) -> None:
     cluster = start_cluster(group_size=4, spares=0, gateways=2)
     ingest_film(cluster, make_film())
-    library_viewer = cluster.play("film", "--account", "library", "--start", 8)
+    library_viewer = cluster.play("film", "--account", "library", "--from", 8)
     reporting, silent = (open_link(cluster, sign_link(cluster, title="film", account=name)) for name in ("=1+1", "tv"))
     reporting.report_position(0, "playing")
     start_time = time.monotonic()

@@ -78,6 +78,7 @@ def test_restore_gives_the_same_titles_and_a_second_run_copies_nothing(
     original.run("tracks", "add", ODD_NAME, "--thumbnails", "--metadata", tmp_path / "metadata.json")
     original.run("ingest", REPOSITORY / "tests/integration/ingest/title-0.1.0.stripecast")
     original.run("titles", "prepare", "film", "--viewers", 3)
+    window = original.run_json("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
     assert original.run_json("backup", location)["copied_title_count"] == 3
     again = original.run_json("backup", location, "--verify")
     assert (again["snapshot"], again["is_unchanged"], again["copied_bytes"]) == (1, True, 0)
@@ -91,6 +92,7 @@ def test_restore_gives_the_same_titles_and_a_second_run_copies_nothing(
     assert read_library(restored) == read_library(original)
     assert restored.run_json("tracks", "list", "--", ODD_NAME) == original.run_json("tracks", "list", "--", ODD_NAME)
     assert restored.list_title_names("--prepared") == ["film"]
+    assert restored.run_json("titles", "window", "film") == window
     assert restored.run_json("restore", location)["unchanged_title_count"] == 3
     assert restored.run_json("backup", location)["copied_title_count"] == 0
 
