@@ -89,7 +89,9 @@ TEST_F(ViewingRoutesTest, AStreamCountsOnceThroughAPowerLossAResumeInAnotherGrou
 TEST_F(ViewingRoutesTest, TheLossOfOneOfThreeGroupsMarksItsPlayingStreamsAsStale) {
   AddThirdGroup();
   for (int index = 0; index < 8; ++index) Play(AdmitStream().value(), 2s, /*is_closed=*/true);
-  Play(AdmitStream().value(), 40s, /*is_closed=*/false);
+  const Admission playing = AdmitStream().value();
+  AttachViewer(playing).value();
+  Play(playing, 40s, /*is_closed=*/false);
   EXPECT_EQ(GetTotal().at("watched_s"), 56);
   StopGroup(0);
   const Json total = GetTotal();
