@@ -61,7 +61,7 @@ Task<> ViewingScan::StartScans() {
 }
 
 Task<> ViewingScan::ReadGroup(GroupIndex group) {
-  const auto records = co_await scans_.at(group).ReadRecords();
+  const auto records = co_await scans_.at(group).ReadRecords(kMaxGroupSize);
   if (!records) {
     scans_.erase(group);
     co_return {};
