@@ -4,7 +4,6 @@ import contextlib
 import getpass
 import http.client
 import re
-import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -14,6 +13,7 @@ from urllib.parse import urljoin, urlsplit
 from tests.support.gateway_playback import parse_playlist_uris
 from tests.support.local_cluster import LocalCluster, Response
 from tests.support.polling import wait_until
+from tests.support.ports import reserve_loopback_address
 from tests.support.programs import REPOSITORY
 
 EDGE_KINDS = ("nginx", "varnish")
@@ -34,10 +34,8 @@ def send_edge_request(address: str, path: str, headers: dict[str, str] | None = 
 @contextlib.contextmanager
 def run_edge(kind: str, gateway_urls: list[str]) -> Iterator[str]:
     """Yields the edge's address."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
     # A Unix socket's path is too short for pytest's directories.
-    with tempfile.TemporaryDirectory() as directory:
+    with reserve_loopback_address() as address, tempfile.TemporaryDirectory() as directory:
         values = {f"gateway_{index}": urlsplit(url).netloc for index, url in enumerate(gateway_urls)}
         values |= {"listen": address, "scheme": urlsplit(gateway_urls[0]).scheme, "ssl": "", "tls_settings": ""}
         values |= {"directory": directory, "cache_size": "1g", "cdn_secret": SECRET}

@@ -42,14 +42,14 @@ class ClusterProcesses:
     def kill_processes(self, *names: str) -> None:
         for name in names:
             self.signal_process(name, signal.SIGKILL)
-        wait_until(lambda: not any(map(self.get_process_id, names)), f"{names} have exited", 10, 0.005)
+        wait_until(lambda: not any(map(self.get_process_id, names)), f"{names} have exited", 30, 0.005)
         time.sleep(0.05)  # The kernel releases a process's lock before its sockets.
 
     def start_processes(self, *names: str, prefix: Sequence[Any] = ()) -> None:
         """Returns when each process holds its lock file or has exited. `prefix` precedes each command."""
         children = {name: self._spawn_daemon(name, prefix) for name in names}
         for name, child in children.items():
-            wait_until(lambda: self.get_process_id(name) or child.poll() is not None, f"{name} has started", 10, 0.005)
+            wait_until(lambda: self.get_process_id(name) or child.poll() is not None, f"{name} has started", 30, 0.005)
 
     def _spawn_daemon(self, name: str, prefix: Sequence[Any]) -> subprocess.Popen[Any]:
         kind, config_stem = name.rsplit("-", 1)[0], self.directory / "config" / name

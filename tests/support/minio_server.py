@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tests.support.http_requests import send_request
 from tests.support.polling import wait_until
+from tests.support.ports import reserve_loopback_address
 from tests.support.programs import REPOSITORY, run_command
 from tests.support.tcp_proxies import TcpRelay
 
@@ -49,12 +50,8 @@ class MinioServer:
 def run_minio(directory: Path) -> Iterator[MinioServer]:
     program = run_command(REPOSITORY / "scripts" / "install-minio").decode().strip()
     directory.mkdir()
-    with socket.socket() as reservation, open(directory.with_suffix(".log"), "w") as log:
-        # While this socket is bound, the kernel gives the port to no other test, but MinIO can listen on it.
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        server = MinioServer(reservation.getsockname()[1])
-        address = f"127.0.0.1:{server.port}"
+    with reserve_loopback_address() as address, open(directory.with_suffix(".log"), "w") as log:
+        server = MinioServer(int(address.rpartition(":")[2]))
         environment = {f"MINIO_{name}": "off" for name in ("UPDATE", "CALLHOME_ENABLE", "BROWSER", "API_ODIRECT")}
         environment |= {"MINIO_ROOT_USER": server.access_key_id, "MINIO_ROOT_PASSWORD": server.secret_access_key}
         environment |= {"HOME": str(directory), "PATH": os.environ["PATH"], "GOMAXPROCS": "4", "MINIO_CI_CD": "on"}

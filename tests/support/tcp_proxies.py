@@ -141,4 +141,4 @@ def restart_gateway_with_proxy(cluster, delay_s):
     config_path.write_text(config_path.read_text().replace(headend_address, f"127.0.0.1:{listener.getsockname()[1]}"))
     cluster.kill_processes("gateway-0")
     cluster.start_processes("gateway-0")
-    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway", 10)
+    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway")

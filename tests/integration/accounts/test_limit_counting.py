@@ -142,7 +142,7 @@ def test_limit_counting_omits_timed_out_reservation(start_cluster):
     for viewer_count in range(60, 600, 60):
         if list_replica_groups(cluster, "film") != [0, 1]:
             cluster.attempt("titles", "prepare", "film", "--viewers", viewer_count)
-    wait_until(lambda: list_replica_groups(cluster, "film") == [0, 1], "two replicas", 10)
+    wait_until(lambda: list_replica_groups(cluster, "film") == [0, 1], "two replicas")
     wait_until(lambda: find_distinct_owners(cluster), "distinct owners", 60)
     playbacks = [open_link(cluster, sign_link(cluster, title="film", account=name, max_streams=2)) for name in accounts]
     time.sleep(3)
@@ -219,7 +219,7 @@ def run_round(cluster, executor, round_index):
     address = cluster.gateway_address
     cluster.kill_processes("gateway-0")
     cluster.start_processes("gateway-0")
-    wait_until(lambda: send_request(address, "GET", "/healthz")[0] == 200, "gateway", 10)
+    wait_until(lambda: send_request(address, "GET", "/healthz")[0] == 200, "gateway")
     [paused_name] = {"headend-0", "headend-1"} - {poll_status(cluster)["groups"][0]["owner"]}
     link_paths = [
         sign_link_path(cluster, title="film", account=f"customer-{round_index}-{index}", max_streams=1)

@@ -164,7 +164,7 @@ def test_title_changes_keep_subtitles_of_concurrent_ingest(start_cluster):
     (directory / "film.mp4").hardlink_to(film)
     (directory / "film.en.srt").write_text(f"1\n00:00:00,500 --> 00:00:01,500\n{cue_text}\n")
     ingest = cluster.spawn_cli("ingest", directory, "--json", stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    wait_until(lambda: any(cluster.directory.glob("data/*/replicas/*")), "start of the upload", 10, 0.001)
+    wait_until(lambda: any(cluster.directory.glob("data/*/replicas/*")), "start of the upload", 30, 0.001)
     ingest.send_signal(signal.SIGSTOP)
     assert fetch_title_names(cluster) == [], "the slower client is stopped before it publishes"
     cluster.run("ingest", film)

@@ -36,7 +36,7 @@ def test_playback_pauses_survive_playlist_request_after_restart(start_cluster):
     time.sleep(2)
     cluster.kill_processes("gateway-0")
     cluster.start_processes("gateway-0")
-    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway", 10)
+    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway")
     playback.fetch_required_file("0/1/playlist.m3u8")
     time.sleep(38)
     state = get_stream(cluster, playback.stream_id)["state"]

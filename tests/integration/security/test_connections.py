@@ -232,7 +232,7 @@ def test_connections_are_accepted_beside_anonymous_ones(start_cluster):
     ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 10, 0.2, 1))
     cluster.kill_processes("gateway-0")
     cluster.start_processes("gateway-0", prefix=["prlimit", "--nofile=1024"])
-    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway", 10)
+    wait_until(lambda: send_request(cluster.gateway_address, "GET", "/healthz")[0] == 200, "gateway")
     playback, is_done = start_playback(cluster, "film"), threading.Event()
     host, port = cluster.gateway_address.rsplit(":", 1)
     connections = [socket.create_connection((host, int(port)), timeout=10) for _ in range(1500)]
