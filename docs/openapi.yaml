@@ -1419,7 +1419,7 @@ components:
         http_address: {type: string}
         link_mbit: {type: number}
         egress_mbit: {type: number}
-        link_load: {type: number, description: egress_mbit over link_mbit.}
+        link_load: {type: number, description: egress_mbit over link_mbit. It exceeds 1 while the node borrows from its machine.}
         subscription_count: {type: integer}
         requesting_stream_count: {type: integer, description: Streams that have just sent unit requests to the node.}
         reconstructions_per_second: {type: number}

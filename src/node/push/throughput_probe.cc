@@ -35,6 +35,8 @@ void ThroughputProbe::Start(double bytes_per_second, Callback<bool> on_result) {
   if (files_.empty()) return on_result(true);
   bytes_per_second_ = bytes_per_second;
   on_result_ = std::move(on_result);
+  // On a machine's slow link all nodes probe. One that borrowed would pass at the others' expense, and then lag again.
+  data_path_.egress().set_is_limited_to_share(true);
   BeginMeasurement();
   for (const auto& slot : membership_.GetGroupConfig().slots()) {
     if (NodeId{slot.node_id()} != membership_.GetNodeId()) senders_.AddTask(SendToPeer(slot.internal_address()));
@@ -97,6 +99,7 @@ void ThroughputProbe::CheckRate() {
   const Duration elapsed = loop_.Now() - start_time_;
   const bool has_passed = sent_bytes >= bytes_per_second_ * ToSeconds(elapsed);
   if (!has_passed && elapsed < kMaxDuration) return timer_->StartAfter(kCheckInterval);
+  data_path_.egress().set_is_limited_to_share(false);
   std::exchange(on_result_, nullptr)(has_passed);
 }
 

@@ -127,7 +127,9 @@ bool EgressScheduler::IsSaturated(const Priority& priority) const {
 }
 
 // Late viewers may be the first sign of a slow link, which the estimator can measure only within the node's share.
-bool EgressScheduler::MayBorrow() const { return machine_link_ && IsAtFullRate() && !estimator_.are_viewers_late(); }
+bool EgressScheduler::MayBorrow() const {
+  return machine_link_ && !is_limited_to_share_ && IsAtFullRate() && !estimator_.are_viewers_late();
+}
 
 double EgressScheduler::GetBorrowedRatio(TimePoint now) const {
   return borrowed_ratio_ * std::exp(-ToSeconds(now - borrow_time_) / kBorrowAveragingSeconds);

@@ -133,6 +133,8 @@ class EgressScheduler {
   // See WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff) { queue_.SetAdmissionCutoff(cutoff); }
   void SetSlackUse(SlackUse slack_use) { queue_.set_slack_use(slack_use); }
+  // While it is set, the node borrows nothing from its MachineLink.
+  void set_is_limited_to_share(bool is_limited) { is_limited_to_share_ = is_limited; }
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
   // `handler` must write to the flow of each peer; see LinkRateEstimator.
@@ -178,6 +180,7 @@ class EgressScheduler {
   LinkRateEstimator estimator_;
   TokenBucket link_seconds_;
   std::optional<MachineLink> machine_link_;
+  bool is_limited_to_share_ = false;
   bool is_borrowing_ = false;  // For the slice that is being charged.
   double borrowed_ratio_ = 0;  // At borrow_time_.
   TimePoint borrow_time_;

@@ -79,6 +79,13 @@ TEST_F(MachineLinkTest, UnreservedWorkStaysWithinItsShare) {
   for (FlowReceiver& receiver : receivers_) EXPECT_NEAR(receiver.TakeReceivedMbit(), 94, 3);
 }
 
+TEST_F(MachineLinkTest, ANodeThatIsLimitedToItsShareBorrowsNothing) {
+  FlowReceiver& probe = StartNode(WorkClass::kRebuild);
+  schedulers_.back().set_is_limited_to_share(true);
+  world_.RunFor(1s);
+  EXPECT_NEAR(probe.TakeReceivedMbit(), 94, 3);
+}
+
 TEST_F(MachineLinkTest, ASuspensionEndsWithoutTheNodeThatBeganIt) {
   OpenLink().SuspendBorrowing(machine_.loop().Now());
   FlowReceiver& starts = StartNode(WorkClass::kStartup);
