@@ -1,15 +1,17 @@
 """Machines whose nodes share one configuration file."""
 
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from tests.support import programs
-from tests.support.cluster_state import wait_for_ready_groups, wait_for_state
+from tests.support.cluster_state import get_server, list_event_types, wait_for_ready_groups
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster, kill_process
+from tests.support.polling import wait_until
 
 EXAMPLE_FILE = Path(__file__).parents[3] / "packaging" / "config" / "machine.toml"
 
@@ -74,9 +76,10 @@ def test_errors_name_the_machine_the_disk_and_the_remedy(machines: LocalCluster)
     assert second_process.returncode == 1 and f"cannot serve {disk}" in second_process.stderr
 
     (Path(node["data_directory"]) / "identity.json").unlink()
-    wait_for_state(machines, node["name"], "disk_failed")
-    for text in (machines.run("status").stdout, machines.read_log(node["name"])):
-        assert f"{disk} has failed" in text and "replace the disk" in text
+    message = f"{disk} has failed; replace the disk"
+    wait_until(lambda: message in machines.run("status").stdout, "the failed disk in the status", 60)
+    log = machines.read_log(node["name"])
+    assert f"{disk} has failed" in log and "replace the disk" in log
 
 
 def test_the_example_file_is_valid() -> None:
@@ -88,3 +91,30 @@ def test_cluster_up_refuses_more_disks_than_groups(tmp_path: Path) -> None:
     cluster = LocalCluster(tmp_path / "cluster")
     refusal = cluster.run("cluster", "up", cluster.directory, "--detach", "--disks-per-machine=4", check=False)
     assert "needs --groups 4 or more" in refusal.stderr
+
+
+def test_nodes_with_their_own_files_move_to_a_machine_file(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=1, gateways=0, settings={"headend.spare_delay_s": 600})
+    film = make_film()
+    cluster.run("ingest", film, "--title", "film")
+    names = ["node-2", "node-3"]
+    text = f"name = 'storage'\nruntime_directory = '../run'\nheadends = {cluster.read_config(names[0])['headends']}\n"
+    text += "key_file = '../secrets/keys.json'\n"
+    for index, name in enumerate(names):
+        kill_process(get_server(cluster, name)["pid"])
+        text += f"[[disks]]\nname = 'disk{index}'\nnode_name = '{name}'\n"
+        keys = ("data_directory", "listen", "viewer_listen", "http_listen")
+        text += "".join(f"{key} = '{cluster.read_config(name)[key]}'\n" for key in keys)
+    path = cluster.directory / "config" / "machine.toml"
+    path.write_text(text)
+    command = [str(programs.PROGRAM_DIRECTORY / "stripecast-node"), "--config", str(path)]
+    with ExitStack() as stack:
+        for index in range(len(names)):
+            process = stack.enter_context(subprocess.Popen([*command, f"--disk=disk{index}"]))
+            stack.callback(process.kill)
+        wait_until(lambda: len(list_nodes(cluster, "storage")) == 2, "the nodes of the machine", 60)
+        wait_for_ready_groups(cluster)
+        assert [node["slot"] for node in list_nodes(cluster, "storage")] == [2, None]
+        assert "disk_replaced" not in list_event_types(cluster)
+        cluster.kill_node(0, 0)
+        assert cluster.export_title("film") == film.read_bytes()
