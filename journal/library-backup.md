@@ -48,6 +48,9 @@ One title uploads one part at a time, at about 2.4 Gbit/s here; `--jobs` multipl
 The scan of positions first reused the shard mover's loop, which asks one node at a time. Once every file of the archive exists, that is 32,768 requests for a group of eight, and an unchanged
 backup took 6.0 to 8.8 s whatever the number of positions. A backup now asks all nodes at once, which takes 1.4 to 2.0 s. A move still asks one, because it is in no hurry.
 
+Viewing records were first left out, for fear of counting a stream twice after a restore into a live cluster. A report reads only the one copy in the shard of the stream's id, so they are restored.
+A restore also set each title's window unconditionally, which would have reopened a licence that was shortened after the snapshot. That now needs `--replace`.
+
 The first version wrote a snapshot of an empty cluster and only skipped `--keep`. A plain `restore` would then have restored nothing, and succeeded. It is now refused.
 
 ## Sources at URLs

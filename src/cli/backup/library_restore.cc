@@ -105,14 +105,16 @@ class LibraryRestore {
     const auto saved = saved_keys_.find(title.name());
     const bool has_other_content = saved != saved_keys_.end() && saved->second != title.object().key();
     if (has_other_content && !options_.is_replacing) co_return MakeConflictError();
-    Result<> result = co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/true);
+    Result<> result =
+        co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/true, options_.is_replacing);
     if (result && IsIntact(title)) {
       ++report_.unchanged_title_count;
     } else if (result) {
       result = co_await IngestObject(title.object(), has_other_content, std::move(on_progress));
     }
     if (!result) co_return result;
-    co_return co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/false);
+    co_return co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/false,
+                                            options_.is_replacing);
   }
 
   Task<> IngestObject(const Snapshot::Object& object, bool is_replacing, ProgressObserver on_progress) {

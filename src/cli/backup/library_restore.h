@@ -9,7 +9,7 @@ namespace stripecast {
 struct RestoreOptions {
   std::optional<uint32_t> snapshot_number;  // By default the last.
   std::optional<std::string> title_name;    // By default all.
-  bool is_replacing = false;                // Replace a title that exists with other content.
+  bool is_replacing = false;                // Replace a title's other content or settings.
 };
 
 struct RestoreReport {

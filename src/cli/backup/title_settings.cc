@@ -27,6 +27,10 @@ Task<Json> CallRoute(HeadendClient& headends, const std::string& name, const std
   return CallAsync<Json>([&](Completion<Json> done) { headends.Call(std::move(request), std::move(done)); });
 }
 
+bool IsSettingSet(const TitleSetting& setting, const Json& response) {
+  return std::ranges::any_of(setting.fields, [&](const std::string& field) { return response.at(field) != 0; });
+}
+
 }  // namespace
 
 Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title) {
@@ -34,13 +38,10 @@ Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::Libra
     if (setting.route == "preparation" && !is_prepared) continue;  // Its GET asks every group.
     const auto response = co_await CallRoute(headends, title.name(), setting.route, Json());
     if (!response) co_return ForwardError(response);
+    if (!IsSettingSet(setting, *response)) continue;
     Json body;
     for (const std::string& field : setting.fields) {
-      if (response->at(field) != 0) body[field] = response->at(field);
-    }
-    if (body.is_null()) continue;
-    for (const std::string& field : setting.fields) {
-      if (setting.requires_all_fields) body[field] = response->at(field);
+      if (setting.requires_all_fields || response->at(field) != 0) body[field] = response->at(field);
     }
     proto::LibrarySnapshot::Setting& stored = *title.add_settings();
     stored.set_route(setting.route);
@@ -49,7 +50,8 @@ Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::Libra
   co_return {};
 }
 
-Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title) {
+Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title,
+                            bool is_replacing) {
   for (const proto::LibrarySnapshot::Setting& stored : title.settings()) {
     const auto setting = std::ranges::find(kTitleSettings, stored.route(), &TitleSetting::route);
     Json body = Json::parse(stored.body(), nullptr, /*allow_exceptions=*/false);
@@ -58,6 +60,9 @@ Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapsho
                           "the setting \"{}\" is unknown; a later version needs an upgrade", stored.route());
     }
     if (setting->precedes_title != precedes_title) continue;
+    const auto present = co_await CallRoute(headends, title.name(), stored.route(), Json());
+    if (!present && present.error().code != ErrorCode::kNotFound) co_return ForwardError(present);
+    if (present && IsSettingSet(*setting, *present) && !is_replacing) continue;
     const auto response = co_await CallRoute(headends, title.name(), stored.route(), std::move(body));
     if (!response) co_return ForwardError(response);
   }

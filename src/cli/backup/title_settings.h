@@ -9,7 +9,9 @@ namespace stripecast {
 
 // Stores the settings of the title that differ from their defaults in `title`, which must outlive the task.
 Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title);
-// Restores those settings of `title` that must be set before it is published, or else the others.
-Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title);
+// Restores those settings of `title` that must be set before it is published, or else the others. Unless
+// `is_replacing`, a setting that the cluster has keeps its value, which may be later.
+Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapshot::Title& title, bool precedes_title,
+                            bool is_replacing);
 
 }  // namespace stripecast

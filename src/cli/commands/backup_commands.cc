@@ -135,7 +135,7 @@ class LibraryRestoreCommand : LibraryCommand {
     AddLocationOptions(app);
     app.add_option("--snapshot", options_.snapshot_number, "The snapshot's number [the last]")->type_name("UINT");
     app.add_option("--title", options_.title_name, "Restore only this title")->type_name("NAME");
-    app.add_flag("--replace", options_.is_replacing, "Replace the titles that exist with other content");
+    app.add_flag("--replace", options_.is_replacing, "Replace the content and settings that titles have");
   }
 
   void Run(CommandContext& context) {

@@ -68,7 +68,6 @@ proto::StreamRecord MakeRestoredRecord(proto::StreamRecord saved, const proto::T
   saved.set_released_epoch(epoch);
   saved.set_viewer_epoch(std::min(saved.viewer_epoch(), epoch));
   SetPositionVersion(position_version, saved);
-  saved.clear_viewing();  // The streams of deleted titles are not restored, so totals would be too low.
   saved.clear_is_pointer();
   saved.clear_may_be_stale();
 

@@ -138,16 +138,18 @@ def test_rebuilt_cluster_with_fewer_groups_has_the_positions_and_revocations(
 
 
 def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
-    original: LocalCluster, make_film: MakeFilm, tmp_path: Path
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     location = tmp_path / "backup"
     for name in ("deleted", "replaced"):
         original.run("ingest", make_film(seed=1), "--title", name)
+    original.run("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
     playback = original.play("film", "--account", "17")
     playback.wait_for_unit(0)
     original.run("backup", location)
     original.run("delete", "deleted")
     original.run("ingest", make_film(seed=2), "--title", "replaced", "--replace")
+    later_window = original.run_json("titles", "window", "film", "--until", "2998-01-01T00:00:00Z")
     assert 'cannot restore "replaced": the title exists with other content' in run_refused(
         original, "restore", location
     )
@@ -161,6 +163,13 @@ def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
     assert original.export_title("replaced") == make_film(seed=1).read_bytes()
     original.run("restore", location, "--snapshot", 1)
     assert get_stream(original, playback.stream_id)["position_s"] >= 12
+    assert original.run_json("titles", "window", "film") == later_window
+
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    restored.run("restore", location)
+    for cluster in (original, restored):
+        (total,) = cluster.run_json("viewings", "totals")
+        assert (total["title"], total["stream_count"]) == ("film", 1) and 0 < total["watched_s"] <= 17
 
 
 def encode_field(number: int, value: int | bytes, is_fixed: bool = False) -> bytes:
