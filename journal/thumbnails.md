@@ -38,7 +38,7 @@ CPU seconds of the command and FFmpeg, for 720p H.264 at 1.5 Mbit/s. Each is one
 ## What went wrong
 
 - The test film's brightness states its time, and every thumbnail seemed 2 s early. I suspected the rounding of the filter `fps`, but the times were right: each of
-  the two changes of the colour matrix darkened the picture by two or three levels. `accurate_rnd+full_chroma_int` removed that.
+  the two changes of the colour matrix darkened the picture by two or three levels. `accurate_rnd+full_chroma_int` removed that. `--encode` had the same fault with standard-definition masters.
 - The loader takes every `init.mp4` and `.m4s` for a file of the nodes, so the I-frames have other names, under `previews/`.
 - A page cannot learn where the browser's own seek bar is. With previews, the page has its own, and hides Chromium's outside full screen.
 - If the export fails, closing FFmpeg's input would make it fill the rest with the last frame and succeed. Only FFmpeg's own early exit excuses a failed export.

@@ -3,6 +3,7 @@
 #include "gateway/playback/segment_index.h"
 #include "gateway/poster_cache.h"
 #include "gateway/routes.h"
+#include "io/loop_tasks.h"
 #include "media/timeline/segment_timing.h"
 #include "packaging/previews.h"
 #include "protocol/auxiliary_kinds.h"
@@ -20,6 +21,7 @@ bool HasHiddenStart(const Presentation& presentation) {
 }
 
 constexpr uint32_t kTitlesPerPage = 200;
+constexpr Duration kMaxPosterDelay = 10s;
 
 std::string SignPlayback(const KeyRing& keys, const StartedPlayback& playback) {
   proto::PlaybackClaims claims = playback.claims;
@@ -71,6 +73,23 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
   });
 }
 
+// No reservation covers a poster, so it waits for spare capacity.
+Task<> ReplyWithPoster(Shard& shard, PlayerCall call, Poster poster) {
+  EventLoop& loop = shard.runtime.loop;
+  const TimePoint deadline = loop.Now() + kMaxPosterDelay;
+  while (!call.IsHeadRequest()) {
+    const auto retry_time = shard.gateway_capacity.TryChargeSpareCapacity(poster.content.size(), loop.Now());
+    if (!retry_time) break;
+    if (*retry_time > deadline) {
+      call.Fail(MakeError(ErrorCode::kUnavailable, "the gateway has no spare capacity for a poster; retry later"));
+      co_return {};
+    }
+    co_await SleepFor(loop, *retry_time - loop.Now());
+  }
+  call.ReplyFile(poster.content_type, {poster.content}, poster.checksum, shard.gzip_cache);
+  co_return {};
+}
+
 void SendPoster(const std::shared_ptr<PosterCache>& cache, Shard& shard, const PlayerCall& call,
                 const proto::LinkClaims& link) {
   const std::string title = call.GetParameter("title").empty() ? link.title() : call.GetParameter("title");
@@ -80,7 +99,7 @@ void SendPoster(const std::shared_ptr<PosterCache>& cache, Shard& shard, const P
     if (!checked) return call.Fail(ForwardError(checked));
     cache->FetchPoster(shard.playbacks.headend(), title, call.GetParameter("id"),
                        call.ContinueWith([cache, &shard, call](const Poster& poster) {
-                         call.ReplyFile(poster.content_type, {poster.content}, poster.checksum, shard.gzip_cache);
+                         shard.poster_replies.AddTask(ReplyWithPoster(shard, call, poster));
                        }));
   });
 }

@@ -15,6 +15,7 @@ struct Shard {
       : runtime(worker),
         keys(std::move(initial_keys)),
         failover_urls(options.failover_urls),
+        gateway_capacity(capacity),
         playbacks(runtime, keys, options, capacity, cache),
         starter(runtime.loop, playbacks) {}
 
@@ -22,8 +23,10 @@ struct Shard {
   KeyRing keys;
   std::vector<std::string> failover_urls;
   GzipCache gzip_cache;
+  GatewayCapacity& gateway_capacity;
   PlaybackTable playbacks;
   PlaybackStarter starter;
+  TaskGroup poster_replies;
 };
 
 // Spreads a gateway's playbacks over worker loops, which share one cache. See journal/gateway-cache.md.

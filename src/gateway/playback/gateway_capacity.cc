@@ -134,6 +134,13 @@ TimePoint GatewayCapacity::ChargeSpareCapacity(uint64_t byte_count, TimePoint no
   return spare_end_time_;
 }
 
+std::optional<TimePoint> GatewayCapacity::TryChargeSpareCapacity(uint64_t byte_count, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (spare_end_time_ > now) return spare_end_time_;
+  ChargeSpareRate(byte_count, now, spare_end_time_);
+  return std::nullopt;
+}
+
 TimePoint GatewayCapacity::ScheduleBurstTransfer(uint64_t byte_count, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   burst_end_time_ = std::min(burst_end_time_, now + kMaxBurstDebt);

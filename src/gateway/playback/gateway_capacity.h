@@ -60,6 +60,8 @@ class GatewayCapacity {
   std::optional<TimePoint> ScheduleOriginTransfer(uint64_t byte_count, bool is_reserved, TimePoint now);
   // Charges a transfer to the spare capacity. Returns the time at which it and all earlier ones are paid for.
   TimePoint ChargeSpareCapacity(uint64_t byte_count, TimePoint now);
+  // Likewise if all earlier ones are paid for, and then returns nullopt. Otherwise it returns the time to try again.
+  std::optional<TimePoint> TryChargeSpareCapacity(uint64_t byte_count, TimePoint now);
   // Returns when a segment that follows a start or a seek would get its turn, if only such segments used the spare
   // capacity.
   TimePoint ScheduleBurstTransfer(uint64_t byte_count, TimePoint now);

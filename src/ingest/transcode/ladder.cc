@@ -118,6 +118,7 @@ std::string MakeColorFilters(const Master::Video& video, std::string_view size) 
     graph += fmt::format("zscale={}:tin=bt709:t=bt709:p=bt709:m=bt709:r=tv:d=error_diffusion", size);
   } else {
     graph += fmt::format("scale={}:in_color_matrix=auto:out_color_matrix=bt709:out_range=tv", size);
+    if (!video.has_bt709_matrix) graph += fmt::format(":flags={}", kMatrixChangeFlags);
   }
   return graph +
          ",format=yuv420p,setparams=field_mode=prog:range=tv:color_primaries=bt709:color_trc=bt709:"

@@ -17,6 +17,9 @@ struct LadderRung {
 // rendition, the last one has the source's size. Throws if the profile is incomplete.
 std::vector<LadderRung> PlanLadder(const Master::Video& video, const EncodeProfile& profile);
 
+// For the filter `scale`. Its default flags darken a picture by two or three levels when they change the matrix.
+constexpr std::string_view kMatrixChangeFlags = "bicubic+accurate_rnd+full_chroma_int";
+
 // Returns the filters that convert `video` to 8-bit BT.709. `size` has the scaler's options w and h.
 std::string MakeColorFilters(const Master::Video& video, std::string_view size);
 

@@ -109,7 +109,9 @@ void DescribeColors(const std::optional<proto::ColorDescription>& color, int hei
       primaries == AVCOL_PRI_BT2020 || primaries == AVCOL_PRI_SMPTE431 || primaries == AVCOL_PRI_SMPTE432;
   const bool has_primaries = primaries != AVCOL_PRI_UNSPECIFIED;
   if (video.is_high_dynamic_range && !has_primaries) video.assumed_primaries = "bt2020";
-  if (color && color->matrix() != AVCOL_SPC_UNSPECIFIED) return;
+  const bool has_matrix = color && color->matrix() != AVCOL_SPC_UNSPECIFIED;
+  video.has_bt709_matrix = has_matrix ? color->matrix() == AVCOL_SPC_BT709 : height > kMaxStandardDefinitionHeight;
+  if (has_matrix) return;
   if (has_primaries ? primaries == AVCOL_PRI_BT2020 : video.is_high_dynamic_range) {
     video.assumed_matrix = "bt2020nc";
   } else if (video.is_high_dynamic_range || video.has_wide_gamut || height > kMaxStandardDefinitionHeight) {

@@ -21,6 +21,7 @@ struct Master {
     int frame_rate_denominator = 1;
     bool is_high_dynamic_range = false;
     bool has_wide_gamut = false;
+    bool has_bt709_matrix = true;
     // FFmpeg's names of what is assumed where the file states nothing, and otherwise empty.
     std::string assumed_matrix;
     std::string assumed_primaries;

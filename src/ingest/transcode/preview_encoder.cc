@@ -90,14 +90,13 @@ PreviewEncoder::PreviewEncoder(const Manifest& video) {
   // The filter fps keeps the last frame that is rounded to each time: the nearest keyframe, or the frame shown then.
   const bool skips_frames = HasDenseKeyframes(video.timeline);
   const std::string graph = fmt::format(
-      "sws_flags=bicubic+accurate_rnd+full_chroma_int;"  // Otherwise, each change of the matrix darkens the picture.
       "[0:v:0]fps=1/"
       "{}:start_time=0:round={}:eof_action=pass,tpad=stop=-1:stop_mode=clone,trim=end_frame={},{},setsar=1,split["
       "frames][all];"
       "[all]select='not(mod(n,{}))',scale=iw/2:ih/"
-      "2:out_color_matrix=bt601:out_range=pc,format=yuvj420p,tile={}x{}[tiles]",
+      "2:out_color_matrix=bt601:out_range=pc:flags={},format=yuvj420p,tile={}x{}[tiles]",
       kFrameInterval / 1s, skips_frames ? "near" : "up", frame_count_, MakeColorFilters(colors, kFrameSize),
-      frames_per_thumbnail_, kGridSide, kGridSide);
+      frames_per_thumbnail_, kMatrixChangeFlags, kGridSide, kGridSide);
   // One encoder thread gives the same bytes on any machine, so that a repetition finds its tracks saved.
   const std::string command = fmt::format(
       "-copyts -skip_frame {} -protocol_whitelist pipe -f mp4 -i pipe:0 -filter_complex {} "

@@ -1,5 +1,6 @@
 """Image tiles and I-frames, as they are generated or taken from a package, and as HLS and DASH list them."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -13,7 +14,8 @@ from tests.support.fixture_types import StartCluster
 from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import generate_sample
-from tests.support.previews import encode_clock_film, read_clock
+from tests.support.polling import wait_until
+from tests.support.previews import LEVELS_PER_SECOND, encode_clock_film, read_clock
 from tests.support.programs import REPOSITORY
 from tests.support.title_tracks import list_tracks
 
@@ -108,6 +110,33 @@ def test_an_existing_title_gets_thumbnails_without_its_source(cluster: LocalClus
         image = cluster.request("GET", image_url, role=None).body
         assert read_clock(image, "240:134:720:0") == pytest.approx(6, abs=TOLERANCE_S)
     cluster.run("verify", "film")
+
+
+def test_an_encode_and_its_thumbnails_keep_the_brightness(cluster: LocalCluster, tmp_path: Path) -> None:
+    master = encode_clock_film(tmp_path / "film.mkv", 9, "-vf lutyuv=y=126")
+    cluster.run("ingest", master, "--encode", "--thumbnails")
+    client = HlsClient(cluster, issue_url(cluster, "film"))
+    _, path, area = list_thumbnails(client)[2]
+    for clock_s in (read_clock(cluster.export_title("film")), read_clock(client.fetch_body(path), area)):
+        assert clock_s * LEVELS_PER_SECOND == pytest.approx(128, abs=1.5)
+
+
+def test_an_interruption_ends_ffmpeg_and_adds_nothing(cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster.run("ingest", encode_clock_film(tmp_path / "film.mp4", 9, "-b:v 4M -x264-params nal-hrd=cbr -bufsize 1M"))
+    (tmp_path / "work").mkdir()
+    # This program reads nothing, so the export blocks.
+    (tmp_path / "ffmpeg").write_text(
+        f"#!/bin/sh\necho $$ > {tmp_path}/new; mv {tmp_path}/new {tmp_path}/pid\nexec sleep 300\n"
+    )
+    (tmp_path / "ffmpeg").chmod(0o755)
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path / "work")}
+    with cluster.spawn_cli("tracks", "add", "film", "--thumbnails", env=environment) as process:
+        wait_until((tmp_path / "pid").exists, "ffmpeg has started")
+        process.terminate()
+        assert process.wait(60) != 0
+    assert not Path("/proc", (tmp_path / "pid").read_text().strip()).exists()
+    assert not list((tmp_path / "work").iterdir())
+    assert list_kinds(cluster, "film") == ["video", "audio"]
 
 
 @pytest.mark.parametrize("name", ["one-frame.mp4", "late-video.mkv", "audio-tail.mp4", "rotated.mp4", "hevc.mp4"])

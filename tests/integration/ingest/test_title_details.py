@@ -99,6 +99,17 @@ def test_a_link_gives_the_poster_and_chapters_of_its_own_title(cluster: LocalClu
     wait_until(lambda: cluster.request("GET", poster_url, role=None).status == 403, "the revoked link has no poster")
 
 
+def test_posters_do_not_exceed_the_spare_capacity(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(group_size=3, spares=0, settings={"gateway.link_mbit": 0.1})
+    poster = write_poster(tmp_path / "poster.jpg")
+    poster.write_bytes(poster.read_bytes() + bytes(2_000_000))  # The link needs 160 s for it.
+    cluster.run("ingest", encode_clock_film(tmp_path / "film.mp4", 4), "--poster", poster)
+    url = urljoin(issue_url(cluster, "film"), "poster")
+    assert cluster.request("GET", url, role=None).body == poster.read_bytes()
+    response = cluster.request("GET", url, role=None)
+    assert response.status == 503 and "no spare capacity" in response.json["error"]["message"]
+
+
 def test_chapters_come_from_a_video_and_bad_files_change_nothing(cluster: LocalCluster, tmp_path: Path) -> None:
     chapter = "[CHAPTER]\nTIMEBASE=1/1000\nSTART={}\nEND={}\n{}"
     text = ";FFMETADATA1\n" + chapter.format(0, 4000, "title=One\\\nline\n") + chapter.format(4000, 99000, "")
