@@ -21,9 +21,11 @@ std::unique_ptr<TitleClient> CreateTitleClient(ClientSession& session) {
 std::string FormatTrackTable(const Json& tracks) {
   Table table = {{"ID", "KIND", "LANGUAGE", "HEIGHT", "DURATION", "SIZE", "NAME"}};
   for (const Json& track : tracks) {
+    // The only unit of chapters, a poster or metadata is a placeholder.
+    const std::string size = track["bytes"] == 1 ? "" : FormatBytes(track["bytes"]);
     table.push_back({track["track_id"], track["kind"], track["language"],
-                     track["height"] == 0 ? "" : track["height"].dump(), FormatDuration(track["duration_s"]),
-                     FormatBytes(track["bytes"]), track["name"]});
+                     track["height"] == 0 ? "" : track["height"].dump(), FormatDuration(track["duration_s"]), size,
+                     track["name"]});
   }
   return FormatTable(std::move(table));
 }
