@@ -90,5 +90,8 @@ def test_shaka_finds_the_thumbnails_and_plays_the_iframes(
 
     page = ScriptedPage(browser)
     page.wait_for_condition("video.videoWidth === 640")
-    page.evaluate_script("player.trickPlay(8)")
-    page.wait_for_condition("video.videoWidth === 480 && video.currentTime > 10", 60)
+    browser.execute_script(
+        "video.addEventListener('resize', () => (window.hasShownIFrame ||= video.videoWidth === 480));"
+        "player.trickPlay(8)"
+    )
+    page.wait_for_condition("window.hasShownIFrame && video.currentTime > 30", 60)

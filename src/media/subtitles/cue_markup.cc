@@ -101,6 +101,16 @@ std::string EscapeCueText(std::string_view text) {
   return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
 }
 
+std::string RemoveCueTags(std::string_view cue_text) {
+  std::string text;
+  for (bool is_in_tag = false; const char character : cue_text) {
+    is_in_tag |= character == '<';
+    if (!is_in_tag) text += character;
+    is_in_tag &= character != '>';
+  }
+  return text;
+}
+
 std::string ConvertToCueText(std::string_view text, CueMarkup markup, bool& has_drawing) {
   constexpr size_t kMaxTagSize = 256;
   constexpr size_t kMaxReferenceSize = 10;

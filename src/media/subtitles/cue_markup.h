@@ -17,6 +17,9 @@ enum class CueMarkup : uint8_t {
 // Returns the WebVTT cue text that shows `text` literally.
 std::string EscapeCueText(std::string_view text);
 
+// Returns WebVTT cue text without its tags. It keeps character references.
+std::string RemoveCueTags(std::string_view cue_text);
+
 // Converts `text`, which must be UTF-8, to WebVTT cue text. It keeps italic, bold and underline. Leaves out vector
 // drawings, and then sets `has_drawing`.
 std::string ConvertToCueText(std::string_view text, CueMarkup markup, bool& has_drawing);

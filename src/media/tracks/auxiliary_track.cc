@@ -77,16 +77,9 @@ std::string CleanChapterTitle(const std::string& text) {
   return title.trim().toUTF8String(cleaned);
 }
 
-// In WebVTT cue text, every "<" starts a tag.
 std::string ConvertCueToPlainText(std::string_view cue_text) {
-  std::string text;
-  for (bool is_in_tag = false; const char character : cue_text) {
-    is_in_tag |= character == '<';
-    if (!is_in_tag) text += character;
-    is_in_tag &= character != '>';
-  }
   bool has_drawing = false;
-  return absl::StrReplaceAll(ConvertToCueText(text, CueMarkup::kHtml, has_drawing),
+  return absl::StrReplaceAll(ConvertToCueText(RemoveCueTags(cue_text), CueMarkup::kHtml, has_drawing),
                              {{"&amp;", "&"}, {"&lt;", "<"}, {"&gt;", ">"}});
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "media/mp4/fragment_writer.h"
+#include "media/subtitles/cue_markup.h"
 
 namespace stripecast {
 namespace {
@@ -52,14 +53,8 @@ void WriteSampleTable(BoxWriter& writer) {
 }
 
 std::string RemoveMarkup(std::string_view cue_text) {
-  std::string text;
-  for (bool is_in_tag = false; const char character : cue_text) {
-    is_in_tag |= character == '<';
-    if (!is_in_tag) text += character;
-    is_in_tag &= character != '>';
-  }
   return absl::StrReplaceAll(
-      text,
+      RemoveCueTags(cue_text),
       {{"&amp;", "&"}, {"&lt;", "<"}, {"&gt;", ">"}, {"&nbsp;", "\u00a0"}, {"&lrm;", "\u200e"}, {"&rlm;", "\u200f"}});
 }
 
