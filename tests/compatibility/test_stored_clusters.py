@@ -17,6 +17,7 @@ from tests.support.polling import wait_until
 from tests.support.programs import compile_preload_library
 from tests.compatibility.stored_accounts import POSITION_S, ExpectedAccounts
 from tests.compatibility.stored_cluster import MIRROR_LEVEL, STORED_HOST, ExpectedState
+from tests.compatibility.stored_tracks import TITLE, ExpectedTracks, read_contents
 from tests.support.stored_files import read_node_metric
 from tests.support.title_replicas import count_replica_files, list_replicas
 from tests.support.title_tracks import assert_same_media, check_export_hashes, export_to_file
@@ -156,3 +157,25 @@ def test_stored_accounts_move_to_their_shards(
     assert backend.call("POST", expected.open_link_stream_id, "resume").status == 403
     for stream_id, request in expected.requests_by_stream_id.items():
         assert backend.admit(**request).json["stream_id"] == stream_id
+
+
+@pytest.mark.parametrize("catalog_source", ["etcd", "nodes"])
+def test_stored_tracks_open(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, catalog_source: str
+) -> None:
+    directory = tmp_path / "cluster-0"
+    directory.mkdir()
+    archive_path = Path(__file__).with_name("stored_tracks_0.4.0.tar.xz")
+    subprocess.run(["tar", "--extract", "--file", archive_path, "-C", directory], check=True)
+    if catalog_source == "nodes":
+        shutil.rmtree(directory / "data/etcd-0")
+    expected = ExpectedTracks(**json.loads((directory / "expected.json").read_text()))
+    set_wall_clock(monkeypatch, tmp_path, expected.unix_time_s + 3600)
+    cluster = start_cluster()
+
+    assert read_contents(cluster) == expected.contents
+    assert not any(report["repaired_piece_count"] for report in cluster.run_json("verify"))
+    export = cluster.export_title(TITLE)
+    for slot in (0, 1):
+        cluster.kill_node(list_replicas(cluster, TITLE)[0]["group"], slot)
+    assert cluster.export_title(TITLE) == export
