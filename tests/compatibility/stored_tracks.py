@@ -1,4 +1,4 @@
-"""Stores a machine-based cluster with two parities, and a title with tracks, previews, a window and a viewing record."""
+"""Stores machines with two parities, and a title with tracks, previews, a window and a viewing record."""
 
 import hashlib
 import subprocess
