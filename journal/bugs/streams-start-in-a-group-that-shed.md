@@ -17,3 +17,5 @@ The owner also moves as many streams again as were shed, up to half of the rest.
 The margin's gain is not established. In 7 simultaneous runs of each, the last stall ended at 18.1 to 31.7 s without it, and at 16.6 to 22.4 s with it; in 16 runs beside other tests, five ended after 27 s with it.
 
 **Left.** A shortfall that outlasts the 60 s attracts new streams again until the nodes shed them. A loader's stall does not itself cause a move.
+
+After [stalled viewers counted toward the cutoff](streams-stalled-viewers-do-not-move.md), 20 of 20 runs on a busy host passed, and the last stall ended at 16.7 to 21.9 s.

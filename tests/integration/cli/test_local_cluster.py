@@ -64,7 +64,11 @@ def test_down_keeps_data_and_topology_in_a_movable_directory(
     assert "stopping on SIGTERM" in [json.loads(line)["message"] for line in cluster.read_log("node-0").splitlines()]
     assert "the cluster is not running" in cluster.run("titles", check=False).stderr
 
-    cluster.directory = cluster.directory.rename(tmp_path / "moved 'cluster' é")
+    old_directory = cluster.directory
+    cluster.directory = old_directory.rename(tmp_path / "moved 'cluster' é")
+    # The ports stay reserved only while this path exists. Otherwise a concurrent test could take one.
+    old_directory.mkdir()
+    (old_directory / "cluster.toml").symlink_to(cluster.directory / "cluster.toml")
     cluster.up()
     assert [node["link_mbit"] for node in cluster.get_status()["nodes"]] == [200] * 6
     assert cluster.export_title("film") == make_film().read_bytes()
