@@ -34,6 +34,19 @@ The record has one entry for each day and version. With a single total, a resume
 A report scans the account shards, not the groups' own records. A copy has one key wherever the stream has played, survives the loss of a group, and is final
 once the stream has stopped; only the others are read from their groups. The scan keeps one range of keys in memory.
 
+## Measurements
+
+Each is one run of a local cluster on a busy host.
+
+| Case | Known | Recorded |
+|---|---|---|
+| A library viewer plays a whole title, and all nodes of its group die after 14 s, so it moves | 60 s | 60.021 s, reported |
+| `ffmpeg -re -t 30` over HLS, in the same cluster | 30 s | 30.0 s, estimated |
+| 200 streams of 1.5 s in one group of five | 300 s | 300 s; the report took 0.05 s |
+
+Those 200 streams took 283 bytes each in a node's archive, for the record and its shard copy. By its encoding, `viewing` is about 40 bytes of each.
+The cost in CPU time of the samples was not measured.
+
 ## Limits
 
 - Records expire with the positions, after 32 days. A longer retention would change every rule of catch-up and expiry, so a range before that is refused.

@@ -29,9 +29,8 @@ def test_known_play_times_survive_the_death_of_a_gateway_and_of_all_servers(
     library_viewer = cluster.play("film", "--account", "library", "--from", 8)
     reporting, silent = (open_link(cluster, sign_link(cluster, title="film", account=name)) for name in ("=1+1", "tv"))
     reporting.report_position(0, "playing")
-    start_time = time.monotonic()
     for second in range(1, 9):
-        sleep_until(start_time + second)
+        sleep_until(time.monotonic() + 1)  # A player that is delayed does not catch up.
         if second % UNIT_DURATION_S == 1:
             silent.fetch_required_file(f"0/0/{4 + second // UNIT_DURATION_S}.m4s")
         if second == 4:
