@@ -15,13 +15,14 @@ constexpr Duration kMaxBatchedHoldExtension = 10s;
 }  // namespace
 
 StreamLease::StreamLease(std::shared_ptr<GroupClient> group, std::string ticket, TimePoint hold_end_time,
-                         Callback<> on_change)
+                         const StreamLease* previous, Callback<> on_change)
     : group_(std::move(group)),
       ticket_(std::move(ticket)),
       on_change_(std::move(on_change)),
       watch_id_(++group_->last_watch_id_),
       hold_end_time_(hold_end_time) {
   group_->watches_[watch_id_] = this;
+  if (previous != nullptr) unconfirmed_position_ = previous->unconfirmed_position_;
   for (SlotIndex slot = 0; slot < group_->links_.size(); ++slot) StartWatch(slot);
 }
 
@@ -39,7 +40,8 @@ void StreamLease::StartWatch(SlotIndex slot) {
   update.set_watch_id(watch_id_);
   update.set_ticket(ticket_);
   if (!is_served_elsewhere_) update.set_hold_ms(GetHoldMilliseconds());
-  if (unstored_position_) *update.mutable_position() = *unstored_position_;
+  if (const auto& position = unstored_position_ ? unstored_position_ : unconfirmed_position_)
+    *update.mutable_position() = *position;
   group_->GetLink(slot).SendUpdate(update, 0s);
 }
 
@@ -82,6 +84,10 @@ uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durab
     position.set_id(++last_position_id_);
     unstored_position_ = position;
     position_refusal_.reset();
+    unconfirmed_position_.reset();
+  } else if (position.generation() != 0 || position.has_estimate()) {
+    unconfirmed_position_ = position;
+    unconfirmed_position_->clear_sample();
   }
   proto::WatchUpdate update;
   *update.mutable_position() = position;

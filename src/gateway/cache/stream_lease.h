@@ -18,7 +18,9 @@ class StreamLease {
  public:
   // `on_change` runs after each notice, and must not use or destroy the lease.
   // For `hold_end_time`, see HoldStream; a time in the past holds nothing.
-  StreamLease(std::shared_ptr<GroupClient> group, std::string ticket, TimePoint hold_end_time, Callback<> on_change);
+  // `previous` is the playback's last lease, or null.
+  StreamLease(std::shared_ptr<GroupClient> group, std::string ticket, TimePoint hold_end_time,
+              const StreamLease* previous, Callback<> on_change);
   StreamLease(const StreamLease&) = delete;
   StreamLease& operator=(const StreamLease&) = delete;
   ~StreamLease();
@@ -88,6 +90,8 @@ class StreamLease {
   TimePoint inherited_hold_end_time_;
   uint64_t last_position_id_ = 0;
   std::optional<proto::PlayerPosition> unstored_position_;
+  // The latest position if it is not durable. No node confirms it, so each new connection gets it again.
+  std::optional<proto::PlayerPosition> unconfirmed_position_;
   std::array<uint64_t, kMaxGroupSize> stored_position_ids_{};  // By slot.
 };
 

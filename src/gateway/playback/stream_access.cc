@@ -65,7 +65,7 @@ void StreamAccess::OpenLease(std::string signed_ticket, const proto::GroupConfig
   if (ticket->resume_epoch() != ticket_.resume_epoch()) media_.reset();
   ticket_ = std::move(*ticket);
   lease_ = std::make_shared<StreamLease>(context_.units.ConnectGroup(group), std::move(signed_ticket), hold_end_time_,
-                                         [this] { HandleLeaseChange(); });
+                                         lease_.get(), [this] { HandleLeaseChange(); });
   waiter_.NotifyAll();
 }
 

@@ -97,6 +97,22 @@ TEST_F(GatewayTest, APlaybackThatStartsStraightAfterAPowerLossWithADeadNodeGetsE
     EXPECT_TRUE(FetchSegment(segment % 2 == 0 ? gateway_ : other_gateway_, *claims, segment));
 }
 
+TEST_F(GatewayTest, ProgressThatIsLostWithTheConnectionsIsSentAgain) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  for (const Duration position : {31s, 33s}) {
+    ASSERT_TRUE(Report(gateway_, claims, position, PlayerState::kPlaying));
+    world_.RunFor(2s);
+  }
+  std::multiset<std::string>& blocked_names = gateway_.process.host().blocked_destinations;
+  for (SimulatedServer* node : cluster_.ListServers("node")) blocked_names.insert(node->host().name);
+  ASSERT_TRUE(Report(gateway_, claims, 35s, PlayerState::kPlaying));  // The lease is still valid.
+  world_.RunFor(25s);
+  ASSERT_EQ(LookUpStream(claims).position_s(), 32);
+  blocked_names.clear();
+  ASSERT_TRUE(FetchSegment(gateway_, claims, 18));
+  EXPECT_EQ(LookUpStream(claims).position_s(), 34);
+}
+
 // An unused reservation ends before the gateway's request does, as after a failure of its group.
 class ShortGraceGatewayTest : public GatewayTest {
  protected:
