@@ -36,7 +36,7 @@ Three other things assumed the share:
 
 They were added with the clock, so their separate gains were not measured.
 
-All runs have TLS, and all but the one at 10,000 Mbit/s shared their cores with builds.
+All runs have TLS, and all but `machine_loss.json` and the one at 10,000 Mbit/s shared their cores with builds.
 
 | Lone rebuild, `idle_machine_rebuild.json` | Limit, Mbit/s | Fixed shares | Borrowing |
 |---|---|---|---|
@@ -52,8 +52,8 @@ All runs have TLS, and all but the one at 10,000 Mbit/s shared their cores with 
 | `machine_peak.json`, two seeds: rebuild, Mbit/s | 14, 19; unfinished | 43, 39 |
 | The same: seek wait at p99, s | 0.82, 0.39 | 0.66, 0.77 |
 | The same: least slack, s | 2.20, 2.27 | 1.92, 2.10 |
-| `machine_loss.json`: seek wait at p99, s | 0.81 | 0.81, 0.81 |
-| The same: rebuild, Mbit/s | 131 | 126, 131 |
+| `machine_loss.json`: seek wait at p99, s | 0.81 | 0.81, 0.81, 0.81 |
+| The same: rebuild, Mbit/s | 131 | 126, 131, 140 |
 
 With every group rebuilding twice, `machine_loss.json` has no idle capacity to borrow, and passes either way. At peak, the faster rebuild costs about 0.2 s of slack, which
 stays above the guard of 1.5 s.
