@@ -36,13 +36,21 @@ a network volume above 300 MiB/s. Their owners must set `disk_iops`. A scenario 
 `scenarios/short_reads.json` with `--tls`: 7+1 nodes with 96 MiB of memory each, whose cgroups allow 100 reads a second. 1,200 viewers are offered titles of
 0.4 Mbit/s with an audio track. A node is killed at 50 s, a tenth of the viewers seek, and a spare is rebuilt. The runs without the cost add `--set node.disk_iops=1000000000`.
 
-| Run | Viewers | Refusals | Stalled | Least slack | Seeks, p99 | Rebuild |
-|---|---|---|---|---|---|---|
-| With the cost | 397 | 5,510, all for `disk` | 0 | 3.27 s | 0.30 s | 34.5 Mbit/s |
-| Without | 666 | 5,676 | 0 | 0.96 s | 6.19 s | 10.3 Mbit/s |
+| Run | Cost | Viewers | Refusals | Stalled | Least slack | Seeks, p99 | Rebuild, Mbit/s |
+|---|---|---|---|---|---|---|---|
+| The file, 16 cores | Yes | 397 | 5,510 `disk` | 0 | 3.27 s | 0.30 s | 35 |
+| | No | 666 | 5,676 | 0 | 0.96 s | 6.19 s | 10 |
+| Seed 243, 2 cores | Yes | 397 | 5,495 `disk` | 0 | 3.38 s | 0.30 s | 35 |
+| Seed 243, 16 cores | No | 596 | 5,859 `link` | 0 | 2.42 s | 0.36 s | 24 |
+| A ramp of 50 s, the failure at 65 s, 40% seek, 150 titles, 2 cores | Yes | 394 | 3,498 `disk` | 0 | 3.00 s | 0.20 s | 45 |
+| | No | 691 | 3,678 `cpu` | 0 | 1.05 s | 9.00 s | 15 |
+| Seed 143, two renditions, 70% loaders and 30% stock players, 150 titles, 16 cores | Yes | 346 | 5,499 `disk` | 0 | 3.53 s | 0.16 s | 42 |
 
-I expected stalls without the cost. Instead the nodes' backlog stopped admissions, at the 770 viewers that saturate eight healthy disks. The failure then
-left less slack than the 1.5 s that a failover needs.
+I expected stalls without the cost, and three runs had none, although the third was made harsher to provoke one. The nodes' backlog stops admissions instead, at a number that depends on chance and under the name of
+another resource. In the first run that was the 770 viewers that saturate eight healthy disks. In two of the three, the failure then left less slack than the 1.5 s that a failover
+needs, and seeks took 6 to 9 s; a viewer counts as stalled at 10 s.
 
-That run also shows a margin that the model does not use: seven disks carried about 650 viewers, where 1.56 reads for each unit allow 450. The inputs of a chain are units that
-the same stream plays within 14 s, so the second read often hits a cache. Admission does not count on that, for bytes either, because no setting guarantees that much cache.
+The second run without the cost met every bound with half as many viewers again, so the model leaves capacity unused here. Seven disks carried about 600 viewers, where 1.56 reads for each unit allow 450.
+The likely cause, which I did not measure: the inputs of a chain are units that the same stream plays within 14 s, so the second read hits a cache. Admission does not count on that, for bytes either, because no setting guarantees that much cache.
+
+With the default, `size` gives a group of 10 Gbit/s nodes with 1,000 MiB/s disks 9,033 viewers instead of 9,202. With 200 MiB/s disks and 0.4 Mbit/s, it gives 364 instead of 18,454.

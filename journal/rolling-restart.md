@@ -22,3 +22,14 @@ nobody follows that, and nothing checked that a restart had happened.
   maintenance, or a machine that was upgraded earlier has crashed. A second change on the same machine, during the settling time, is a crash loop.
 - The settling time is the 10 s for which a viewer avoids a node that has failed.
 - Machines that share no group could restart together. That is not built: one machine at a time takes the sum of their restarts, and about 12 s more for each.
+
+## Measured
+
+`scenarios/rolling_restart.json` with `--tls`, with more viewers offered than fit, of all three kinds. The checker is not told of the restarts, so they excuse nothing.
+
+| Cluster | Down for | All machines took | Viewers | Stalled | Least slack | Seeks, p99 |
+|---|---|---|---|---|---|---|
+| The file: two groups of 7+1 on eight machines, one of spares, two head-ends, two gateways; 16 cores | 4 s | 215 s for 13 | 579, a `link_efficiency` of 0.586 | 0 | 1.99 s | 0.21 s |
+| Seed 144: 3+1 nodes of 150 Mbit/s, a spare, two head-ends, two gateways; 2 cores | 20 s | 283 s for 9 | 64 | 0 | 2.36 s | 0.17 s |
+
+In the second, each node was suspected for longer than `spare_delay_s`, and the head-ends logged no assignment of the spare. No run used `ssh`, systemd, a real reboot or two different versions.
