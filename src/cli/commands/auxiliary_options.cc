@@ -72,6 +72,14 @@ void AuxiliaryOptions::ReadFiles() {
   read_file("--metadata", metadata_path_, ReadMetadata);
 }
 
+std::vector<std::string> AuxiliaryOptions::ListPaths() const {
+  std::vector<std::string> paths;
+  for (const std::optional<std::string>& path : {chapters_path_, poster_path_, metadata_path_}) {
+    if (path) paths.push_back(*path);
+  }
+  return paths;
+}
+
 void AuxiliaryOptions::AppendFiles(ClientSession& session, TitleClient& client, bool generates_thumbnails,
                                    AddTracksRequest& request) const {
   request.files.insert(request.files.end(), files_.begin(), files_.end());

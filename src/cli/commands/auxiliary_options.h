@@ -15,6 +15,7 @@ class AuxiliaryOptions {
   void ReadFiles();
 
   [[nodiscard]] bool has_files() const { return !files_.empty(); }
+  [[nodiscard]] std::vector<std::string> ListPaths() const;
   [[nodiscard]] bool generates_thumbnails() const { return generates_thumbnails_; }
   // Appends the tracks of the options to `request`. If `generates_thumbnails`, it first reads a rendition of the title.
   void AppendFiles(ClientSession& session, TitleClient& client, bool generates_thumbnails,

@@ -147,7 +147,7 @@ class IngestCommand {
     stores_tracks_ |= auxiliary_.has_files() || auxiliary_.generates_thumbnails();
     remote_sources_.OpenUrls(paths_, s3_config_path_);
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
-                       stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault);
+                       stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault, auxiliary_.ListPaths());
     if (auxiliary_.has_files() && plan_.titles.size() != 1) {
       ThrowError(
           "--chapters, --poster and --metadata are for one title, but the files are of {}; pass --title, or one file",
@@ -292,6 +292,9 @@ class IngestCommand {
     }
     std::vector<std::string> warnings = title.warnings;
     std::ranges::copy(result->warnings, std::back_inserter(warnings));
+    // The demuxer does not know that the chapters are added afterwards.
+    if (FindAuxiliaryTrack(result->title, proto::TrackInfo::CHAPTERS))
+      std::erase_if(warnings, [](const std::string& text) { return text.contains("the chapter list is left out"); });
     for (const std::string& warning : warnings) print_diagnostic("warning: " + warning);
     Json& entry = results_[index] = ConvertTitleToJson(result->title);
     entry.update(

@@ -159,8 +159,9 @@ PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optiona
 }
 
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name,
-                      TitleLayout layout) {
+                      TitleLayout layout, const std::vector<std::string>& option_files) {
   IngestSources found = FindSources(paths, title_name);
+  for (const std::string& file : option_files) found.ExcludeFile(file);
   IngestPlan plan{.skipped_files = found.skipped_files};
   std::set<std::filesystem::path> titleless_backups;
   for (const IngestSource& source : found.sources) {

@@ -44,8 +44,8 @@ PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optiona
                        TitleLayout layout);
 
 // Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise
-// each is a title.
+// each is a title. `option_files` have another use, such as chapters, so they are neither sidecars nor skipped.
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name,
-                      TitleLayout layout);
+                      TitleLayout layout, const std::vector<std::string>& option_files = {});
 
 }  // namespace stripecast

@@ -185,6 +185,18 @@ void IngestSources::AddDirectory(const fs::path& directory) {
   std::ranges::sort(sources.begin() + source_count, sources.end(), {}, &IngestSource::path);
 }
 
+void IngestSources::ExcludeFile(const fs::path& file) {
+  const auto is_excluded = [&file](const fs::path& path) {
+    std::error_code error;
+    return fs::equivalent(path, file, error);
+  };
+  std::erase_if(skipped_files, [&](const SkippedFile& skipped) { return is_excluded(skipped.path); });
+  for (IngestSource& source : sources) {
+    std::erase_if(source.sidecars,
+                  [&](const TrackInput& sidecar) { return is_excluded(sidecar.parts.front().ranges->front().path); });
+  }
+}
+
 void IngestSources::AddFiles(const std::vector<fs::path>& files, const std::optional<std::string>& title_name) {
   const std::vector<std::string> paths(files.begin(), files.end());
   for (const fs::path& file : AddSources(paths, {}, PackageSet(paths, nullptr), *this)) {

@@ -37,6 +37,8 @@ struct IngestSources {
   void AddDirectory(const std::filesystem::path& directory);
   // A source is named by its stem. With `title_name`, a subtitle file need not be named after a video.
   void AddFiles(const std::vector<std::filesystem::path>& files, const std::optional<std::string>& title_name);
+  // Removes `file` from the sidecars and the skipped files.
+  void ExcludeFile(const std::filesystem::path& file);
 
   std::vector<IngestSource> sources;
   std::vector<SkippedFile> skipped_files;

@@ -155,8 +155,16 @@ Result<proto::MediaDescription> ReadMetadata(const std::filesystem::path& path) 
   if (!bytes) return ForwardError(bytes);
   std::string text = DecodeByteOrderMark(AsText(bytes->span()));
   // The parser takes a null character for the end of its input.
-  if (text.contains('\0') || !nlohmann::json::accept(text) || text[text.find_first_not_of(" \t\r\n")] != '{')
-    return MakeError(ErrorCode::kInvalidArgument, "it is not a valid JSON object");
+  try {
+    if (text.contains('\0') || !nlohmann::json::parse(text).is_object())
+      return MakeError(ErrorCode::kInvalidArgument, "it is not a valid JSON object");
+  } catch (const nlohmann::json::exception& error) {
+    // The message starts with the exception's id, and may end with the input's own bytes.
+    std::string_view message = error.what();
+    message.remove_prefix(message.find("] ") + 2);
+    return MakeError(ErrorCode::kInvalidArgument, "it is not a valid JSON object: {}",
+                     message.substr(0, message.find("; last read")));
+  }
   proto::MediaDescription description;
   description.mutable_metadata()->set_content_type("application/json");
   description.mutable_metadata()->set_content(std::move(text));

@@ -99,6 +99,13 @@ def test_a_link_gives_the_poster_and_chapters_of_its_own_title(cluster: LocalClu
     wait_until(lambda: cluster.request("GET", poster_url, role=None).status == 403, "the revoked link has no poster")
 
 
+def test_the_files_of_options_are_no_sidecars(cluster: LocalCluster, tmp_path: Path) -> None:
+    files = {name: path.rename(tmp_path / f"film.{path.name}") for name, path in write_detail_files(tmp_path).items()}
+    (tmp_path / "film.en.vtt").write_bytes(files["chapters"].read_bytes())
+    assert cluster.run("ingest", encode_clock_film(tmp_path / "film.mp4"), *format_options(files)).stderr == ""
+    assert [track["language"] for track in list_tracks(cluster, "film", "subtitles")] == ["en"]
+
+
 def test_posters_do_not_exceed_the_spare_capacity(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(group_size=3, spares=0, settings={"gateway.link_mbit": 0.1})
     poster = write_poster(tmp_path / "poster.jpg")
@@ -121,6 +128,8 @@ def test_chapters_come_from_a_video_and_bad_files_change_nothing(cluster: LocalC
     chapters = fetch_detail(cluster, "chapters").json["chapters"]
     assert [(chapter["title"], round(chapter["end_s"])) for chapter in chapters] == [("One line", 4), ("Chapter 2", 10)]
 
+    assert "chapter list" not in cluster.run("ingest", film, "--title", "own", "--chapters", film).stderr
+
     tracks, files = list_tracks(cluster, "film"), write_detail_files(tmp_path)
     for option, content, message in [
         ("--poster", b"<svg><script/></svg>", "not a JPEG, PNG or WebP"),
@@ -128,6 +137,7 @@ def test_chapters_come_from_a_video_and_bad_files_change_nothing(cluster: LocalC
         ("--poster", bytes(3 << 20), "the limit is 2097152"),
         ("--metadata", b"[1]", "not a valid JSON object"),
         ("--metadata", b"{}\0junk", "not a valid JSON object"),
+        ("--metadata", b'{\n"a": 1,\n}', "line 3, column 1"),
         ("--metadata", b"", "not a valid JSON object"),
         ("--metadata", b'{"a": "\xff"}', "not a valid JSON object"),
         ("--chapters", b"no cues", "neither a video with a chapter list"),
