@@ -145,7 +145,7 @@ paths:
       x-internal: true
       summary: Check a URL's claims for revocation, as a gateway does before each playback
       description: >-
-        Fails with 403 if the URL was revoked.
+        Fails with 403 if the URL was revoked, or its title is outside its availability window.
       security: [{backend: []}]
       requestBody:
         content:
@@ -600,6 +600,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: prepared, in: query, schema: {type: boolean}, description: Only titles that are prepared for an audience.}
         - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
+        - {name: available, in: query, description: Only titles within their availability windows., schema: {type: boolean}}
         - name: search
           in: query
           schema: {type: string}
@@ -740,7 +741,7 @@ paths:
     get:
       operationId: getTitleRights
       summary: Get a title's availability window
-      security: [{ingest: []}]
+      security: [{backend: []}, {ingest: []}]
       responses:
         "200": {$ref: "#/components/responses/TitleRights"}
         default: {$ref: "#/components/responses/Error"}

@@ -91,10 +91,11 @@ Task<> ReplyWithPoster(Shard& shard, PlayerCall call, Poster poster) {
 }
 
 void SendPoster(const std::shared_ptr<PosterCache>& cache, Shard& shard, const PlayerCall& call,
-                const proto::LinkClaims& link) {
+                proto::LinkClaims link) {
   const std::string title = call.GetParameter("title").empty() ? link.title() : call.GetParameter("title");
   if (!link.title().empty() && NormalizeTitleName(title) != NormalizeTitleName(link.title()))
     return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
+  link.set_title(title);  // CheckLink then also checks the title's availability window.
   StreamApi(shard.playbacks.headend()).CheckLink(link, [cache, &shard, call, title](const Result<>& checked) {
     if (!checked) return call.Fail(ForwardError(checked));
     cache->FetchPoster(shard.playbacks.headend(), title, call.GetParameter("id"),

@@ -50,6 +50,14 @@ def test_names_a_lost_unit_and_continues_when_it_returns(
     page.wait_for("video.currentTime > 7 && messages.innerText === ''")
 
 
+def test_names_the_window_of_a_closed_title(cluster: LocalCluster, browser: WebDriver, make_film: MakeFilm) -> None:
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.wait_for_progress()
+    cluster.run("titles", "window", TITLE, "--until", "2020-06-01T00:00:00Z")
+    page.wait_for_message("The title was available until")
+
+
 def test_failed_and_repeated_clicks_keep_one_playback(
     start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
 ) -> None:

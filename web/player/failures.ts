@@ -38,6 +38,8 @@ export function describeFailure(error: unknown): string {
   if (/^stream \w+ was revoked$/.test(error.message)) {
     return "Your account is playing on too many devices, or your provider has stopped this playback. You can try again.";
   }
+  const bound = / (is not available before|was available until) (\S+Z)$/.exec(error.message);
+  if (bound) return `The title ${bound[1]} ${new Date(bound[2]).toLocaleString()}.`;
   if (error.status === 403) return "Your provider has revoked the access. Ask your provider for a new link.";
   return `Report this error to your provider: ${error.message}.`;
 }

@@ -77,8 +77,8 @@ void CatalogApi::RemoveTracks(const std::string& name, const proto::RemoveTracks
 
 void CatalogApi::SearchTitles(const std::string& text, const std::string& order, const std::string& after,
                               uint32_t limit, Completion<proto::TitlePage> done) {
-  const std::string query = fmt::format("&limit={}&brief=true&search={}&order={}", limit, EncodeUrlComponent(text),
-                                        EncodeUrlComponent(order));
+  const std::string query = fmt::format("&limit={}&brief=true&available=true&search={}&order={}", limit,
+                                        EncodeUrlComponent(text), EncodeUrlComponent(order));
   CallApi(client_, MakePageRequest(after, query), std::move(done));
 }
 

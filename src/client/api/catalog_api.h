@@ -38,9 +38,9 @@ class CatalogApi {
   void RemoveTracks(const std::string& name, const proto::RemoveTracksRequest& request,
                     Completion<proto::TitleInfo> done);
 
-  // Returns at most `limit` (1 to 1000) titles, each with only its name, its versions and its first rendition's
-  // duration. If `text` is not empty or `order` is "natural", they are the names with the words of `text`, in natural
-  // order.
+  // Returns at most `limit` (1 to 1000) titles that are within their availability windows, each with only its name, its
+  // versions and its first rendition's duration. If `text` is not empty or `order` is "natural", they are the names
+  // with the words of `text`, in natural order.
   void SearchTitles(const std::string& text, const std::string& order, const std::string& after, uint32_t limit,
                     Completion<proto::TitlePage> done);
   void ListAllTitles(Completion<std::vector<proto::TitleInfo>> done);

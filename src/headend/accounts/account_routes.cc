@@ -10,6 +10,7 @@
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/cluster/command_order.h"
+#include "headend/streams/rights_enforcer.h"
 #include "headend/streams/stream_routes.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
@@ -177,6 +178,11 @@ Task<Json> AccountRoutes::CheckLink(ApiCall call) {
   if (result) result = CheckSigningTime("signed_unix_ms", link.signed_unix_ms());
   if (result && link.expiry_unix_s() != 0) result = CheckUnixTime("expiry_unix_s", link.expiry_unix_s(), 1s);
   if (result) result = co_await directory_.CheckLink(link);
+  // A gateway may have the poster of a title whose record this head-end has yet to read or restore.
+  if (result && !link.title().empty() && context_.catalog.FindByName(link.title()) == nullptr)
+    result = co_await router_.ConfirmCatalog();
+  if (const proto::TitleRecord* title = context_.catalog.FindByName(link.title()); result && title != nullptr)
+    result = co_await ConfirmWindow(context_, TitleId{title->title_id()});
   if (!result) co_return ForwardError(result);
   co_return MakeResponse(Json::object());
 }

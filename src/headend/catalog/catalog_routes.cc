@@ -68,7 +68,8 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
 CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector, CommandOrder& commands)
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared", "search", "order", "brief"}},
+  api.AddRoute("GET",
+               {"/v1/titles", {}, {"after", "limit", "damaged", "prepared", "search", "order", "brief", "available"}},
                Role::kAny, [this](const ApiCall& call) {
                  const bool is_damaged_only = call.GetParameter("damaged") == "true";
                  MakeReadRoute(ListTitles, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);

@@ -25,7 +25,7 @@ RightsRoutes::RightsRoutes(const CatalogContext& context, MarkerSender& marker_s
                            TitleStreams& streams)
     : context_(context), marker_sender_(marker_sender), streams_(streams) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("GET", kPattern, Role::kIngest, [this](const ApiCall& call) {
+  api.AddRoute("GET", kPattern, Role::kAny, [this](const ApiCall& call) {
     calls_.AddTask(ReplyWithWindow(call, CallAsync(&CatalogStore::Refresh, context_.store)));
   });
   api.AddRoute("PUT", {kPattern, {kFromField, kUntilField}, {kCommandParameter}}, Role::kIngest,

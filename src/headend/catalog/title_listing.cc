@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "headend/catalog/catalog_damage.h"
+#include "headend/catalog/title_rights.h"
 #include "protocol/auxiliary_kinds.h"
 #include "protocol/proto_json.h"
 
@@ -16,9 +17,10 @@ constexpr size_t kMaxPageSize = 1000;
 using Page = TitleSearch::Page;
 
 // `names` must refer to strings that outlive the page.
-Page TakePage(std::ranges::range auto&& names, size_t limit) {
+Page TakePage(std::ranges::range auto&& names, size_t limit, const TitleSearch::NameFilter& filter) {
   Page page;
   for (const std::string_view name : names) {
+    if (!filter(name)) continue;
     if (page.names.size() == limit) {
       page.next_after = page.names.back();
       break;
@@ -28,12 +30,13 @@ Page TakePage(std::ranges::range auto&& names, size_t limit) {
   return page;
 }
 
-Page ListDamagedNames(const CatalogContext& context, const std::string& after, bool is_prepared_only, size_t limit) {
+std::set<std::string_view> ListDamagedNames(const CatalogContext& context, const std::string& after,
+                                            bool is_prepared_only) {
   std::set<std::string_view> names;
   for (const proto::TitleRecord* title : FindDamagedTitles(context)) {
     if (title->name() > after && (!is_prepared_only || IsPrepared(*title))) names.insert(title->name());
   }
-  return TakePage(names, limit);
+  return names;
 }
 
 Result<Page> SelectNames(const CatalogContext& context, const ApiCall& call, size_t limit) {
@@ -43,6 +46,10 @@ Result<Page> SelectNames(const CatalogContext& context, const ApiCall& call, siz
   const std::string order = call.GetParameter("order");
   const bool is_damaged_only = call.GetParameter("damaged") == "true";
   const bool is_prepared_only = call.GetParameter("prepared") == "true";
+  const TitleSearch::NameFilter filter = [&, is_available_only = call.GetParameter("available") == "true",
+                                          now = context.loop.GetWallTime()](std::string_view name) {
+    return !is_available_only || CheckWindow(*index.FindByExactName(name), now).has_value();
+  };
   if (!order.empty() && order != "natural") {
     return MakeError(ErrorCode::kInvalidArgument, R"(the parameter "order" must be "natural" or absent)");
   }
@@ -50,16 +57,16 @@ Result<Page> SelectNames(const CatalogContext& context, const ApiCall& call, siz
     if (is_damaged_only || is_prepared_only) {
       return MakeError(ErrorCode::kInvalidArgument, R"("search" and "order" exclude "damaged" and "prepared")");
     }
-    return index.search().FindNames(text, after, limit);
+    return index.search().FindNames(text, after, limit, filter);
   }
-  if (is_damaged_only) return ListDamagedNames(context, after, is_prepared_only, limit);
+  if (is_damaged_only) return TakePage(ListDamagedNames(context, after, is_prepared_only), limit, filter);
   if (const auto& names = index.all_prepared_names(); is_prepared_only) {
-    return TakePage(std::ranges::subrange(names.upper_bound(after), names.end()), limit);
+    return TakePage(std::ranges::subrange(names.upper_bound(after), names.end()), limit, filter);
   }
   const auto is_published = [](const auto& entry) { return entry.second.title.current_version() != 0; };
   return TakePage(std::ranges::subrange(index.entries().upper_bound(after), index.entries().end()) |
                       std::views::filter(is_published) | std::views::keys,
-                  limit);
+                  limit, filter);
 }
 
 Json DescribeBriefly(const proto::TitleInfo& version) {

@@ -72,7 +72,8 @@ void TitleSearch::AddName(const std::string& name) {
 
 void TitleSearch::RemoveName(const std::string& name) { entries_.erase(MakeSortKey(name)); }
 
-TitleSearch::Page TitleSearch::FindNames(std::string_view text, std::string_view after, size_t limit) const {
+TitleSearch::Page TitleSearch::FindNames(std::string_view text, std::string_view after, size_t limit,
+                                         const NameFilter& filter) const {
   const std::set<std::string> words = absl::StrSplit(FoldText(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
   uint64_t signature = 0;
   for (const std::string& word : words) signature |= ComputeSignature(word);
@@ -81,7 +82,8 @@ TitleSearch::Page TitleSearch::FindNames(std::string_view text, std::string_view
   for (auto item = entries_.upper_bound(after.empty() ? "" : MakeSortKey(after)); item != entries_.end(); ++item) {
     const Entry& entry = item->second;
     const auto is_in_name = [&entry](const std::string& word) { return entry.folded_name.contains(word); };
-    const bool is_match = (entry.signature & signature) == signature && std::ranges::all_of(words, is_in_name);
+    const bool is_match = (entry.signature & signature) == signature && std::ranges::all_of(words, is_in_name) &&
+                          (!filter || filter(entry.name));
     if (++examined_count > kMaxExaminedCount || (is_match && page.names.size() == limit)) {
       page.next_after = page.names.size() == limit ? page.names.back() : std::prev(item)->second.name;
       break;

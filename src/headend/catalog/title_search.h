@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,12 +23,15 @@ class TitleSearch {
     std::string_view next_after;
   };
 
+  using NameFilter = std::function<bool(std::string_view name)>;
+
   void AddName(const std::string& name);
   void RemoveName(const std::string& name);
 
   // Returns up to `limit` > 0 names that follow `after`, which need not be in the set. A `text` without words
-  // matches every name.
-  [[nodiscard]] Page FindNames(std::string_view text, std::string_view after, size_t limit) const;
+  // matches every name. A name must also pass `filter`, unless that is empty.
+  [[nodiscard]] Page FindNames(std::string_view text, std::string_view after, size_t limit,
+                               const NameFilter& filter = {}) const;
 
  private:
   struct Entry {

@@ -13,6 +13,17 @@ constexpr size_t kBatchSize = 256;
 
 }  // namespace
 
+Task<> ConfirmWindow(StreamContext context, TitleId id) {
+  const auto check_window = [&] {
+    const proto::TitleRecord* title = context.catalog.FindById(id);
+    return title == nullptr ? Result<>() : CheckWindow(*title, context.loop.GetWallTime());
+  };
+  if (check_window()) co_return {};
+  // A refusal ends the viewer, and the window may just have been extended.
+  co_await CallAsync(&CatalogView::Refresh, context.catalog);
+  co_return check_window();
+}
+
 void RightsEnforcer::EnforceRights(TitleId id, RecordCompletion done) {
   requests_.AddTask(ReportCompletion(RefreshAndEndStreams(id), std::move(done)));
 }

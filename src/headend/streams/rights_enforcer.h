@@ -4,6 +4,9 @@
 
 namespace stripecast {
 
+// Fails with kPermissionDenied if the title with `id` is outside its availability window.
+Task<> ConfirmWindow(StreamContext context, TitleId id);
+
 // Ends the streams of one owned group that the rights of their titles no longer permit.
 //
 // A ticket expires with the window that it was granted under, so this is needed only for a window that has been

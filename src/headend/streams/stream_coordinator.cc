@@ -8,6 +8,7 @@
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
 #include "headend/catalog/title_rights.h"
+#include "headend/streams/rights_enforcer.h"
 #include "protocol/title_tracks.h"
 
 namespace stripecast {
@@ -35,18 +36,6 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
 
 bool IsUnderTitleRevocation(const CatalogView& catalog, const proto::StreamRecord& record) {
   return IsRevokedWithTitle(catalog.FindById(TitleId{record.ticket().title_id()}), GetStartEpoch(record));
-}
-
-// Fails unless the title with `id` is within its availability window.
-Task<> ConfirmWindow(StreamContext context, TitleId id) {
-  const auto check_window = [&] {
-    const proto::TitleRecord* title = context.catalog.FindById(id);
-    return title == nullptr ? Result<>() : CheckWindow(*title, context.loop.GetWallTime());
-  };
-  if (check_window()) co_return {};
-  // A refusal ends the viewer, and the window may just have been extended.
-  co_await CallAsync(&CatalogView::Refresh, context.catalog);
-  co_return check_window();
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ proto::TrackInfo SummarizeTrack(const Manifest& manifest, ErasureScheme scheme) 
     label = description.subtitles(0).label();
   } else {
     info.set_kind(GetAuxiliaryKind(description));
+    info.set_height(std::max(description.image_tiles().height(), description.iframes().height()));  // For max_height.
   }
   info.set_language(ConvertLabelText(label.language()));
   info.set_name(ConvertLabelText(label.name()));

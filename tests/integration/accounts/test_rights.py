@@ -6,6 +6,8 @@ from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urljoin
 
+import pytest
+
 from tests.support.api_calls import get_stream_state, list_account
 from tests.support.backend import Backend
 from tests.support.cdn import CdnViewer
@@ -13,9 +15,11 @@ from tests.support.etcd_faults import erase_etcd
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.gateway_playback import RefusablePlayback, open_link, sign_link, start_playback
 from tests.support.hls_client import HlsClient, ingest_film, issue_url
+from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, H264, encode_media
 from tests.support.polling import wait_until
+from tests.support.previews import encode_clock_film, write_poster
 from tests.support.title_tracks import list_tracks
 from tests.support.unit_client import UnitClient
 
@@ -100,6 +104,49 @@ def test_a_window_precedes_its_title_and_can_be_shortened(start_cluster: StartCl
     assert get_stream_state(cluster, playback.stream_id) == "stopped"
 
 
+def test_a_gateway_shows_nothing_of_a_closed_title(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    film, poster = encode_clock_film(tmp_path / "film.mp4", 4), write_poster(tmp_path / "poster.png")
+    for title in ("film", "other"):
+        cluster.run("ingest", film, "--title", title, "--poster", poster)
+    title_url = issue_url(cluster, "film")
+    catalog_url = cluster.gateway_url + sign_link(cluster)["link_path"]
+
+    def list_titles(query: str = "") -> dict[str, str]:
+        page = cluster.request("GET", f"{catalog_url}titles?{query}", role=None).json
+        return {title["name"]: title["poster_url"] for title in page["titles"]}
+
+    requests = [("GET", urljoin(url, list_titles()["film"])) for url in (catalog_url, title_url)]
+    requests += [("GET", urljoin(title_url, "poster")), ("GET", urljoin(title_url, "titles")), ("HEAD", title_url)]
+
+    def fetch_statuses() -> set[int]:
+        return {cluster.request(method, url, role=None).status for method, url in requests}
+
+    assert fetch_statuses() == {200}  # The gateway has cached the poster.
+    cluster.run("titles", "window", "film", "--from", "2999-01-01T00:00:00Z")
+    assert fetch_statuses() == {403}
+    assert [list(list_titles(query)) for query in ("", "order=natural", "search=film")] == [["other"], ["other"], []]
+    page = cluster.request("GET", "/v1/titles?available=true&limit=1").json
+    assert ([title["name"] for title in page["titles"]], page["next_after"]) == (["other"], "")
+    assert cluster.list_title_names() == ["film", "other"]
+    assert cluster.request("GET", "/v1/titles/film/rights", token=cluster.issue_token("backend")).status == 200
+    cluster.run("titles", "window", "film", "--from", "none")
+    assert fetch_statuses() == {200} and list(list_titles()) == ["film", "other"]
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue")
+def test_the_window_of_an_unsaved_title_survives_a_loss_of_etcd(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=0)
+    cluster.run("titles", "window", "film", "--from", "2999-01-01T00:00:00Z")
+    erase_etcd(cluster)
+    cluster.up()
+    cluster.run("ingest", make_film(), "--title", "film")
+    if cluster.run_json("titles", "window", "film")["available_from_unix_s"] == 0:
+        raise KnownIssue
+
+
 def test_one_call_revokes_all_streams_of_a_title(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(groups=2, group_size=3, spares=0)
     for title in ("film", "other"):
@@ -135,7 +182,7 @@ def test_a_height_limit_holds_on_every_path(start_cluster: StartCluster, make_fi
         encode_media(tmp_path / f"{height}.mkv", f"{H264} {AAC} -s {height * 16 // 9}x{height} {quality}")
         for height, quality in ladder.items()
     ]
-    cluster.run("ingest", *paths, "--title", "film", "--as-tracks")
+    cluster.run("ingest", *paths, "--title", "film", "--thumbnails")
     track_ids = {track["height"]: track["track_id"] for track in list_tracks(cluster, "film", "video")}
 
     def start_player(body: object, *flags: object) -> tuple[str, str, list[int]]:
@@ -154,15 +201,19 @@ def test_a_height_limit_holds_on_every_path(start_cluster: StartCluster, make_fi
         return cluster.request("GET", url, role=None).status
 
     stream_id, url, heights = start_player({})
-    assert heights == [90, 180, 360]
+    preview_heights = [
+        track["height"] for kind in ("thumbnails", "iframes") for track in list_tracks(cluster, "film", kind)
+    ]
+    all_heights = sorted([*ladder, *preview_heights])
+    assert heights == all_heights and max(preview_heights) > 180
     assert [fetch_status(f"{url}tracks/{track_id}/0-0.m4s") for track_id in track_ids.values()] == [200] * 3
     for max_height, body in ((180, {}), (100, {"stream_id": stream_id})):
         _, url, heights = start_player(body, "--max-height", max_height)
-        assert heights == [height for height in (90, 180) if height <= max_height]
+        assert heights == [height for height in all_heights if height <= max_height]
         for rendition, height in enumerate(ladder):
             for path in (f"tracks/{track_ids[height]}/0-0.m4s", f"{rendition}/0/0.m4s"):
                 assert (fetch_status(url + path) == 200) == (height <= max_height), path
-    assert start_player({"stream_id": stream_id})[2] == [90, 180, 360]
+    assert start_player({"stream_id": stream_id})[2] == all_heights
 
     master = cluster.request("GET", issue_url(cluster, "film", "--cdn"), role=None).body.decode()
     cdn_ids = dict(re.findall(r"RESOLUTION=\d+x(\d+).*\n.*/cdn/[^/]+/([^/]+)/", master))
