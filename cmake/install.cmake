@@ -44,7 +44,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "parity-striped cluster video-on-demand se
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME stripecast)
-set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The CLI, storage node, head-end and gateway, with systemd units and alert rules.")
+set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The CLI, storage node, head-end, gateway and worker, with systemd units and alert rules.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")

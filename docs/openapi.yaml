@@ -777,6 +777,134 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/TitleRights"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: List the ingest jobs, from the oldest
+      security: [{ingest: []}]
+      responses:
+        "200":
+          description: At most 1,000 jobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createJob
+      summary: Queue an [ingest job](ingest-jobs.md)
+      description: Fails with `resource_exhausted` while 1,000 jobs are unfinished.
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [title, sources]
+              properties:
+                title: {type: string}
+                sources: {type: array, items: {type: string}, minItems: 1, maxItems: 32, description: "HTTP or S3 URLs of the renditions or the master, and of subtitle files."}
+                encode: {type: boolean, description: Encodes the master into renditions.}
+                thumbnails: {type: boolean}
+                replace: {type: boolean, description: Publishes a new version of an existing title.}
+                webhook_url: {type: string, description: Gets the job when it has ended.}
+                max_attempts: {type: integer, minimum: 1, maximum: 10, description: 3 by default.}
+                request_id: {type: string, description: A request that repeats it returns the first job.}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}:
+    parameters: [{$ref: "#/components/parameters/JobId"}]
+    get:
+      operationId: getJob
+      summary: Get an ingest job
+      security: [{ingest: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}/cancel:
+    parameters: [{$ref: "#/components/parameters/JobId"}]
+    post:
+      operationId: cancelJob
+      summary: Cancel an ingest job
+      description: A running job ends when its worker has stopped. One that has ended stays unchanged.
+      security: [{ingest: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/job-leases:
+    post:
+      operationId: claimJob
+      x-internal: true
+      summary: Take the next job's ingest or webhook
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lease_id, lease_s]
+              properties:
+                lease_id: {type: integer, minimum: 1}
+                lease_s: {type: integer}
+      responses:
+        "200":
+          description: Empty if nothing is due.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  job: {$ref: "#/components/schemas/Job"}
+                  request: {type: object, description: The fields of `POST /v1/jobs`.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/job-leases/{job_id}/renew:
+    parameters: [{$ref: "#/components/parameters/JobId"}]
+    post:
+      operationId: renewJobLease
+      x-internal: true
+      summary: Extend a lease, and report progress
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lease_id, lease_s, stage, progress]
+              properties:
+                lease_id: {type: integer, minimum: 1}
+                lease_s: {type: integer}
+                stage: {type: string}
+                progress: {type: number}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/job-leases/{job_id}/release:
+    parameters: [{$ref: "#/components/parameters/JobId"}]
+    post:
+      operationId: releaseJobLease
+      x-internal: true
+      summary: End an attempt
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lease_id, outcome]
+              properties:
+                lease_id: {type: integer, minimum: 1}
+                outcome: {type: string, enum: [succeeded, failed, failed_temporarily, stopped]}
+                error: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/titles/{name}/ingests:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     post:
@@ -924,6 +1052,7 @@ components:
       description: 1 to 255 bytes of UTF-8 without control characters, other than `.` and `..`.
       schema: {type: string}
     IngestId: {name: ingest_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+    JobId: {name: job_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     StreamId: {name: stream_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     Group: {name: group, in: path, required: true, schema: {type: integer, minimum: 0}}
     ServerName: {name: name, in: path, required: true, schema: {type: string}}
@@ -934,6 +1063,9 @@ components:
     Stream:
       description: The stream's record.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+    Job:
+      description: The ingest job.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
     TitleRights:
       description: The title's availability window. A time of 0 is no bound.
       content:
@@ -982,6 +1114,22 @@ components:
                       With `failed_precondition` for a stream. After `superseded_request`, a later request has changed
                       the stream; look it up before you try again.
   schemas:
+    Job:
+      type: object
+      properties:
+        job_id: {type: string}
+        title: {type: string}
+        sources: {type: array, items: {type: string}, description: Without their queries and passwords.}
+        state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
+        is_cancel_requested: {type: boolean}
+        stage: {type: string, description: "The last reported one: reading, encoding, saving or making thumbnails."}
+        progress: {type: number, description: "Of the stage, from 0 to 1."}
+        attempt_count: {type: integer}
+        error: {type: string, description: Why the last attempt has failed.}
+        webhook_state: {type: string, enum: [none, pending, delivered, failed]}
+        webhook_error: {type: string}
+        created_unix_s: {type: integer}
+        ended_unix_s: {type: integer, description: 0 until the job ends.}
     RevocationList:
       type: object
       properties:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.file_server import FileServer, run_file_server
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.isolation import KnownIssue, has_private_namespaces, make_isolated_command
 from tests.support.local_cluster import LocalCluster
@@ -97,3 +98,10 @@ def make_film(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MakeFilm]:
 
     yield generate_film
     shutil.rmtree(directory)
+
+
+@pytest.fixture
+def file_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[FileServer]:
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with run_file_server() as server:
+        yield server

@@ -8,4 +8,5 @@ find_package(ICU REQUIRED COMPONENTS uc)
 stripecast_add_library(headend_streams DIRECTORIES accounts admission streams viewing
                        DEPENDS stripecast_headend_catalog ICU::uc
                        TEST_DEPENDS stripecast_client_api stripecast_node_push stripecast_simulation)
-stripecast_add_library(headend DEPENDS stripecast_headend_streams)
+stripecast_add_library(headend_jobs DIRECTORIES jobs DEPENDS stripecast_headend_cluster)
+stripecast_add_library(headend DEPENDS stripecast_headend_jobs stripecast_headend_streams)

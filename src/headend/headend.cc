@@ -2,6 +2,7 @@
 
 #include "headend/catalog/catalog_service.h"
 #include "headend/cluster/cluster_routes.h"
+#include "headend/jobs/job_routes.h"
 #include "headend/streams/stream_service.h"
 #include "protocol/address.h"
 
@@ -48,6 +49,7 @@ class HeadendImpl final : public Headend {
   HeadendContext context_;
   ClusterController cluster_;
   ClusterRoutes cluster_routes_;
+  JobRoutes job_routes_{context_};
   CatalogStore catalog_store_{context_.runtime.loop, context_.store};
   std::unique_ptr<StreamService> streams_;
   std::unique_ptr<CatalogService> catalog_;

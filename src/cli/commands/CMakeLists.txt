@@ -1,6 +1,6 @@
 stripecast_add_library(commands DEPENDS stripecast_ingest_planner stripecast_ingest_transcode stripecast_local_cluster
                                         stripecast_library_backup stripecast_packaging stripecast_restart stripecast_viewer
-                                        CLI11::CLI11)
+                                        stripecast_worker CLI11::CLI11)
 # CLI11 is header-only and dominates the compile time of each file.
 set_target_properties(stripecast_commands PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 10)
 

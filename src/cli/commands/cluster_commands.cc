@@ -2,6 +2,7 @@
 #include "cli/config/files.h"
 #include "cli/local_cluster/lifecycle.h"
 #include "cli/local_cluster/provisioning.h"
+#include "cli/worker/worker.h"
 #include "erasure/stripe_map.h"
 
 namespace stripecast {
@@ -22,10 +23,12 @@ class UpCommand {
              "Nodes that share one machine's configuration file and link");
     AddCount(app, "--headends", &ClusterTopology::headend_count, 1, 16, "Head-ends");
     AddCount(app, "--gateways", &ClusterTopology::gateway_count, 0, 16, "HLS and DASH gateways");
+    AddCount(app, "--workers", &ClusterTopology::worker_count, 0, 16, "Workers for ingest jobs");
     AddCount(app, "--metadata-members", &ClusterTopology::etcd_member_count, 1, 7, "etcd members");
     app.add_option("--link-mbit", link_mbit_, "The link rate of each machine, for admission and pacing [1000]")
         ->check(MakeRangeValidator(1, 1e6));
-    app.add_option("--set", settings_, "A TOML setting for each node, headend or gateway, such as node.cache_mib=64")
+    app.add_option("--set", settings_,
+                   "A TOML setting for each node, headend, gateway or worker, such as node.cache_mib=64")
         ->type_name("KIND.KEY=VALUE")
         ->allow_extra_args(false);
     app.add_flag("--with-tls", has_tls_, "Use TLS on loopback too, with a generated authority");
@@ -122,12 +125,20 @@ struct DownCommand {
   std::string path;
 };
 
+struct WorkerCommand {
+  void AddOptions(CLI::App& app) { app.add_option("FILE", path, "The worker's configuration")->required(); }
+  void Run(CommandContext& /*context*/) const { RunWorker(WorkerConfig::ReadFile(path)); }
+
+  std::string path;
+};
+
 }  // namespace
 
 void AddClusterCommands(CLI::App& app, CommandContext& context) {
   CLI::App& group = AddCommandGroup(app, "cluster", "Start or stop a cluster on this machine");
   AddCommand<UpCommand>(group, context, "up", "Create a local cluster, or start whatever is not running in one");
   AddCommand<DownCommand>(group, context, "down", "Stop the processes of a local cluster and keep its data");
+  AddCommand<WorkerCommand>(app, context, "worker", "Run the ingest jobs of POST /v1/jobs, one at a time");
 }
 
 }  // namespace stripecast

@@ -1,3 +1,8 @@
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <set>
+
 #include "cli/backup/revocation_backup.h"
 #include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
@@ -139,13 +144,32 @@ class IngestCommand {
         ->needs(encode);
     auxiliary_.AddOptions(app);
     app.add_option("-j,--jobs", job_count_, "Titles to save at once [4]")->check(MakeRangeValidator(1, 64));
+    // Hidden: only IngestProcess passes these.
+    CLI::Option* worker = app.add_option("--worker-pid", worker_process_id_)->group("");
+    app.add_option("--allowed-host", allowed_hosts_)->allow_extra_args(false)->needs(worker)->group("");
   }
 
   void Run(CommandContext& context) {
+    if (worker_process_id_ == 0) return SaveTitles(context, std::nullopt);
+    if (prctl(PR_SET_PDEATHSIG, SIGTERM) != 0 || getppid() != worker_process_id_) ThrowError("the worker has ended");
+    ProgressBar::EnableEvents();
+    try {
+      SaveTitles(context, allowed_hosts_);
+    } catch (const InterruptedError&) {
+      throw;
+    } catch (const std::exception& error) {
+      const bool is_temporary = has_failed_temporarily_ || remote_sources_.HasFailedTemporarily();
+      PrintLine(SerializeJson({{"error", error.what()}, {"is_temporary", is_temporary}}));
+      throw;
+    }
+  }
+
+ private:
+  void SaveTitles(CommandContext& context, const AllowedHosts& allowed_hosts) {
     const auto profile = profile_path_ ? ReadConfigFile<EncodeProfile>(*profile_path_) : EncodeProfile();
     auxiliary_.ReadFiles();
     stores_tracks_ |= auxiliary_.has_files() || auxiliary_.generates_thumbnails();
-    remote_sources_.OpenUrls(paths_, s3_config_path_);
+    remote_sources_.OpenUrls(paths_, s3_config_path_, allowed_hosts);
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt,
                        stores_tracks_ ? TitleLayout::kTracks : TitleLayout::kDefault, auxiliary_.ListPaths());
     if (auxiliary_.has_files() && plan_.titles.size() != 1) {
@@ -189,7 +213,6 @@ class IngestCommand {
     if (failure_count_ > 0) ThrowError("{} of {} titles were not saved", failure_count_, plan_.titles.size());
   }
 
- private:
   void StartTitle(EventLoop& loop, TitleClient& client, std::optional<TitleEncoder>& encoder, size_t index) {
     PlannedTitle& title = plan_.titles[index];
     auto store_result = [this, index](Result<IngestResult> result) {
@@ -255,7 +278,7 @@ class IngestCommand {
     } catch (const InterruptedError&) {
       throw;
     } catch (const std::exception& error) {
-      return MakeError(ErrorCode::kInternal, "the video is saved, but {}", error.what());
+      return MakeError(ErrorCode::kUnavailable, "the video is saved, but {}", error.what());
     }
     for (const proto::TrackInfo::Kind kind : result.previous_auxiliary_kinds) {
       if (FindAuxiliaryTrack(result.title, kind)) continue;
@@ -284,6 +307,9 @@ class IngestCommand {
       PrintDiagnostic(EscapeControlCharacters(fmt::format("stripecast: {}: {}", fmt::join(files, ", "), message)));
     };
     if (!result) {
+      using enum ErrorCode;
+      has_failed_temporarily_ |=
+          std::set{kUnavailable, kTimeout, kResourceExhausted, kFailedPrecondition}.contains(result.error().code);
       if (plan_.titles.size() == 1) ThrowError("{}: {}", fmt::join(files, ", "), result.error().message);
       ++failure_count_;
       results_[index] = {
@@ -315,12 +341,15 @@ class IngestCommand {
   AuxiliaryOptions auxiliary_;
   size_t job_count_ = 4;
   bool is_json_ = false;
+  pid_t worker_process_id_ = 0;
+  std::vector<std::string> allowed_hosts_;
 
   IngestPlan plan_;
   std::map<size_t, Result<IngestResult>> finished_;  // By index in plan_.titles; not yet reported.
   Completion<> on_finished_;
   std::vector<Json> results_;
   size_t failure_count_ = 0;
+  bool has_failed_temporarily_ = false;
 
   ProgressBar progress_bar_{"Saving"};
   std::vector<uint64_t> title_done_bytes_;

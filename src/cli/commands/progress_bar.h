@@ -14,12 +14,17 @@ class ProgressBar {
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar() { Clear(); }
 
+  // From now on, every bar of this process prints {"stage", "progress"} lines on standard output instead, for a worker.
+  static void EnableEvents() { prints_events = true; }
+
   void Update(uint64_t done_bytes, uint64_t total_bytes);
   // Erases the line until the next update, so that other text can be printed.
   void Clear();
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  static inline bool prints_events = false;
 
   std::string label_;
   Clock::time_point start_time_ = Clock::now();

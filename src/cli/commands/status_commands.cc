@@ -108,7 +108,7 @@ std::string FormatMachines(const Json& status) {
 
 std::string FormatServers(const Json& status) {
   Table table = {{"SERVER", "STATE", "PID", "URL"}};
-  for (const char* key : {"headends", "gateways", "metadata"}) {
+  for (const char* key : {"headends", "gateways", "workers", "metadata"}) {
     for (const Json& server : status.value(key, Json::array())) {
       table.push_back({FormatField(server, "name"), FormatField(server, "state"), FormatField(server, "pid"),
                        FormatField(server, "url")});

@@ -47,8 +47,10 @@ std::vector<IngestSource> ListEncodedSources(const IngestSource& source, const M
 
 Result<std::optional<proto::TitleInfo>> TitleEncoder::EncodeTitle(PlannedTitle& title) {
   encoder_.reset();
+  const auto saved = LocateTitle(title.name);
+  if (!saved) return ForwardError(saved);
   try {
-    return EncodeOrThrow(title);
+    return EncodeOrThrow(title, *saved);
   } catch (const InterruptedError&) {
     throw;
   } catch (const std::exception& error) {
@@ -57,7 +59,8 @@ Result<std::optional<proto::TitleInfo>> TitleEncoder::EncodeTitle(PlannedTitle& 
   }
 }
 
-std::optional<proto::TitleInfo> TitleEncoder::EncodeOrThrow(PlannedTitle& title) {
+std::optional<proto::TitleInfo> TitleEncoder::EncodeOrThrow(PlannedTitle& title,
+                                                            const std::optional<proto::TitleLocation>& saved) {
   const IngestSource source = title.sources.front();
   if (title.sources.size() > 1 || source.is_backup || source.is_package)
     ThrowError("--encode needs one video file for each title, not several, a package or a backup");
@@ -73,7 +76,7 @@ std::optional<proto::TitleInfo> TitleEncoder::EncodeOrThrow(PlannedTitle& title)
     return hashing.get();
   };
 
-  if (const std::optional<proto::TitleLocation> saved = LocateTitle(title.name)) {
+  if (saved) {
     const bool is_unchanged = std::ranges::all_of(wait_for_digests(), [&](const std::string& digest) {
       return std::ranges::count(saved->title().renditions(), digest, &proto::RenditionInfo::source_sha256) > 0;
     });
@@ -104,12 +107,13 @@ std::optional<proto::TitleInfo> TitleEncoder::EncodeOrThrow(PlannedTitle& title)
   return std::nullopt;
 }
 
-std::optional<proto::TitleLocation> TitleEncoder::LocateTitle(const std::string& name) {
+Result<std::optional<proto::TitleLocation>> TitleEncoder::LocateTitle(const std::string& name) {
   CatalogApi catalog(session_.GetHeadends());
   auto located =
       session_.AwaitResult<Result<proto::TitleLocation>>([&](auto done) { catalog.LocateTitle(name, done); });
   if (!located && located.error().code == ErrorCode::kNotFound) return std::nullopt;
-  return GetValueOrThrow(std::move(located));
+  if (!located) return ForwardError(located);
+  return std::move(*located);
 }
 
 }  // namespace stripecast

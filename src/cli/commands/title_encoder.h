@@ -18,8 +18,8 @@ class TitleEncoder {
   Result<std::optional<proto::TitleInfo>> EncodeTitle(PlannedTitle& title);
 
  private:
-  std::optional<proto::TitleInfo> EncodeOrThrow(PlannedTitle& title);
-  std::optional<proto::TitleLocation> LocateTitle(const std::string& name);
+  std::optional<proto::TitleInfo> EncodeOrThrow(PlannedTitle& title, const std::optional<proto::TitleLocation>& saved);
+  Result<std::optional<proto::TitleLocation>> LocateTitle(const std::string& name);
 
   ClientSession& session_;
   EncodeProfile profile_;

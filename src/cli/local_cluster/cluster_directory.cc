@@ -11,20 +11,22 @@ namespace {
 
 uint32_t CountProcesses(const ClusterTopology& topology, ProcessKind kind) {
   const uint32_t node_count = topology.CountSlots() + topology.spare_count;
-  const std::array counts = {topology.etcd_member_count, topology.headend_count, node_count, topology.gateway_count};
+  const std::array counts = {topology.etcd_member_count, topology.headend_count, node_count, topology.gateway_count,
+                             topology.worker_count};
   return counts[std::to_underlying(kind)];
 }
 
 std::vector<std::string> MakeCommand(ProcessKind kind, const std::string& config_file) {
   if (kind == ProcessKind::kEtcd) return {"etcd", "--config-file", config_file};
   const auto program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  if (kind == ProcessKind::kWorker) return {program_directory / "stripecast", "worker", config_file};
   return {program_directory / ("stripecast-" + GetKindName(kind)), "--config", config_file};
 }
 
 }  // namespace
 
 std::string GetKindName(ProcessKind kind) {
-  return std::array{"etcd", "headend", "node", "gateway"}[std::to_underlying(kind)];
+  return std::array{"etcd", "headend", "node", "gateway", "worker"}[std::to_underlying(kind)];
 }
 
 ClusterDirectory ClusterDirectory::Open(const std::filesystem::path& path) {
@@ -69,7 +71,8 @@ std::vector<BackgroundProcess> ClusterDirectory::ListProcesses(ProcessKind kind)
 }
 
 bool ClusterDirectory::IsAnyRunning() const {
-  const auto kinds = {ProcessKind::kEtcd, ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway};
+  const auto kinds = {ProcessKind::kEtcd, ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway,
+                      ProcessKind::kWorker};
   return std::ranges::any_of(
       kinds, [&](ProcessKind kind) { return std::ranges::any_of(ListProcesses(kind), &BackgroundProcess::IsRunning); });
 }

@@ -20,6 +20,7 @@ struct ClusterTopology {
   uint32_t disks_per_machine = 1;  // With 1, each node has its own configuration file.
   uint32_t headend_count = 1;
   uint32_t gateway_count = 1;
+  uint32_t worker_count = 0;
   uint32_t etcd_member_count = 1;
   bool has_tls = false;
   uint32_t formed_group_count = 0;    // Keeps a restart from forming again a group that an operator has removed.
@@ -39,6 +40,7 @@ struct ClusterTopology {
     visit("disks_per_machine", disks_per_machine, 1);
     visit("headends", headend_count);
     visit("gateways", gateway_count);
+    visit("workers", worker_count);
     visit("metadata_members", etcd_member_count);
     visit("tls", has_tls);
     visit("formed_groups", formed_group_count);
@@ -46,7 +48,7 @@ struct ClusterTopology {
   }
 };
 
-enum class ProcessKind : uint8_t { kEtcd, kHeadend, kNode, kGateway };
+enum class ProcessKind : uint8_t { kEtcd, kHeadend, kNode, kGateway, kWorker };
 
 std::string GetKindName(ProcessKind kind);
 

@@ -33,6 +33,7 @@ class ClusterStarter {
     if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, [&] { return FindUnreadyHeadend(); })) {
       spdlog::warn("{}; see `stripecast status`", *blocker);
     }
+    StartMissingProcesses(ProcessKind::kWorker);
   }
 
  private:
@@ -144,7 +145,7 @@ void StartCluster(ClusterDirectory& directory, ClientSession& session) { Cluster
 
 void StopCluster(const ClusterDirectory& directory) {
   // Head-ends stop before nodes, so that they record no failure.
-  for (const auto kind : {ProcessKind::kGateway, ProcessKind::kHeadend, ProcessKind::kNode}) {
+  for (const auto kind : {ProcessKind::kWorker, ProcessKind::kGateway, ProcessKind::kHeadend, ProcessKind::kNode}) {
     StopProcesses(directory.ListProcesses(kind));
   }
   // A leader that stops together with its followers waits for a leadership transfer that cannot happen.

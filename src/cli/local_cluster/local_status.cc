@@ -40,7 +40,7 @@ Json DescribeProcesses(const ClusterDirectory& directory, ProcessKind kind, cons
       entry.emplace("group", nullptr);
       entry.emplace("slot", nullptr);
     }
-    entry["url"] = directory.ReadUrl(kind, process.name);
+    if (kind != ProcessKind::kWorker) entry["url"] = directory.ReadUrl(kind, process.name);
     entries.push_back(std::move(entry));
   }
   return entries;
@@ -71,6 +71,7 @@ Json GetLocalStatus(const ClusterDirectory& directory, ClientSession& session) {
   status["headends"] = DescribeProcesses(directory, ProcessKind::kHeadend, status["headends"]);
   status["nodes"] = DescribeProcesses(directory, ProcessKind::kNode, status["nodes"]);
   status["gateways"] = DescribeProcesses(directory, ProcessKind::kGateway, {});
+  if (directory.topology().worker_count > 0) status["workers"] = DescribeProcesses(directory, ProcessKind::kWorker, {});
   return status;
 }
 

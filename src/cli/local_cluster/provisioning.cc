@@ -12,6 +12,7 @@
 #include "cli/config/daemon_config.h"
 #include "cli/config/files.h"
 #include "cli/local_cluster/port_registry.h"
+#include "cli/session/worker_config.h"
 #include "erasure/group_layout.h"
 #include "gateway/gateway.h"
 #include "headend/headend_options.h"
@@ -33,11 +34,13 @@ struct SettingsSchema {
   DaemonConfig<HeadendOptions> headend;
   DaemonConfig<NodeOptions> node;
   DaemonConfig<GatewayOptions> gateway;
+  WorkerConfig worker;
 
   void VisitFields(auto&& visit) {
     visit("headend", headend);
     visit("node", node);
     visit("gateway", gateway);
+    visit("worker", worker);
   }
 };
 
@@ -74,6 +77,7 @@ void CheckGrowth(const ClusterDirectory& directory, const ClusterTopology& reque
   check_field("--spares", &ClusterTopology::spare_count, std::greater_equal());
   check_field("--headends", &ClusterTopology::headend_count, std::equal_to());
   check_field("--gateways", &ClusterTopology::gateway_count, std::greater_equal());
+  check_field("--workers", &ClusterTopology::worker_count, std::greater_equal());
   if (requested.group_count == current.group_count) {
     check_field("--group-size, without more --groups,", &ClusterTopology::group_size, std::equal_to());
     check_field("--parity-count, without more --groups,", &ClusterTopology::parity_count, std::equal_to());
@@ -184,13 +188,18 @@ class ConfigWriter {
   }
 
   void WriteClientConfig() const {
-    toml::table config{{"headends", ListUrls(ProcessKind::kHeadend)}, {"key_file", kKeyFile}};
+    toml::table config = MakeClientConfig();
     if (topology_.gateway_count > 0) config.insert("gateway", ListUrls(ProcessKind::kGateway).front());
-    if (topology_.has_tls) config.insert("tls", toml::table{{"mode", "always"}, {"ca_file", kAuthorityFile}});
     WriteTomlFile(directory_.GetClientConfigFile(), config);
   }
 
  private:
+  [[nodiscard]] toml::table MakeClientConfig() const {
+    toml::table config{{"headends", ListUrls(ProcessKind::kHeadend)}, {"key_file", kKeyFile}};
+    if (topology_.has_tls) config.insert("tls", toml::table{{"mode", "always"}, {"ca_file", kAuthorityFile}});
+    return config;
+  }
+
   // Returns `config` itself, or for a node of a machine its table in [[disks]], which is added if it is missing.
   toml::table& GetOwnKeys(toml::table& config, ProcessKind kind, const std::string& name) const {
     const auto location = directory_.LocateDisk(kind, name);
@@ -208,6 +217,7 @@ class ConfigWriter {
   }
 
   [[nodiscard]] toml::table MakeDaemonConfig(ProcessKind kind, const std::string& name) const {
+    if (kind == ProcessKind::kWorker) return MakeClientConfig();
     toml::table config{{"key_file", kind == ProcessKind::kGateway ? kGatewayKeyFile : kKeyFile}};
     if (!directory_.LocateDisk(kind, name)) config.insert("listen", ReserveAddress());
     if (topology_.has_tls) {
@@ -288,9 +298,11 @@ void ProvisionCluster(ClusterDirectory& directory, ClusterTopology topology) {
   const ConfigWriter writer(directory, std::move(settings));
   writer.WriteSecrets();
   writer.WriteEtcdConfigs();
-  for (const auto kind : {ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway}) {
+  for (const auto kind : {ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway, ProcessKind::kWorker}) {
     writer.WriteDaemonConfigs(kind);
   }
+  for (const BackgroundProcess& worker : directory.ListProcesses(ProcessKind::kWorker))
+    WorkerConfig::ReadFile(directory.GetConfigFile(ProcessKind::kWorker, worker.name));  // Throws if it is invalid.
   writer.WriteFailoverUrls();
   writer.WriteClientConfig();
 }

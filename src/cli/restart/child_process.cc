@@ -49,8 +49,10 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::map<st
     ThrowError("cannot execute {}: {}", QuoteText(arguments.front()), std::generic_category().message(error_number));
 }
 
-ChildProcess::~ChildProcess() {
-  if (process_id_ != 0) kill(process_id_, SIGTERM);
+ChildProcess::~ChildProcess() { SendSignal(SIGTERM); }
+
+void ChildProcess::SendSignal(int signal_number) const {
+  if (process_id_ != 0) kill(process_id_, signal_number);
 }
 
 bool ChildProcess::PollSuccess() {

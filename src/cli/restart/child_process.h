@@ -21,6 +21,8 @@ class ChildProcess {
 
   // Returns whether the command has exited with status 0. Throws if it has ended in another way.
   bool PollSuccess();
+  // Does nothing after its end.
+  void SendSignal(int signal_number) const;
 
  private:
   pid_t process_id_ = 0;  // 0 after its end.

@@ -11,10 +11,14 @@ namespace stripecast {
 
 ClientConfig ClientConfig::ReadFile(const std::filesystem::path& path) {
   auto config = ReadConfigFile<ClientConfig>(path);
-  for (std::string* file : {&config.token_file, &config.key_file, &config.tls.ca_file}) {
-    if (!file->empty()) *file = path.parent_path() / *file;
-  }
+  config.ResolvePaths(path.parent_path());
   return config;
+}
+
+void ClientConfig::ResolvePaths(const std::filesystem::path& directory) {
+  for (std::string* file : {&token_file, &key_file, &tls.ca_file}) {
+    if (!file->empty()) *file = directory / *file;
+  }
 }
 
 std::string ClientConfig::LoadToken(Role role) const {

@@ -13,6 +13,7 @@ namespace stripecast {
 struct ClientConfig {
   // Paths in the file are relative to its directory.
   static ClientConfig ReadFile(const std::filesystem::path& path);
+  void ResolvePaths(const std::filesystem::path& directory);
 
   // Returns `token`, or else the contents of `token_file`, or else a token of `role` that is signed with `key_file`.
   [[nodiscard]] std::string LoadToken(Role role) const;

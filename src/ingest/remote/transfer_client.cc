@@ -1,6 +1,7 @@
 #include "ingest/remote/transfer_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <curl/curl.h>
 #include <libxml/parser.h>
 
@@ -8,7 +9,6 @@
 
 #include "base/exceptions.h"
 #include "base/sha256.h"
-#include "base/time.h"
 
 namespace stripecast {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration kFirstRetryDelay = 250ms;
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kStallTimeoutSeconds = 60;
 constexpr long kBufferSize = 512 << 10;
-constexpr long kMaxRedirectCount = 5;
+constexpr int kMaxRedirectCount = 5;
 
 struct BodySink {
   std::string& body;
@@ -38,7 +38,7 @@ size_t AppendBody(const char* data, size_t /*size*/, size_t count, void* argumen
 bool IsTemporaryFailure(int code, long status) {
   if (code == CURLE_OK) return status == 408 || status == 429 || (status >= 500 && status != 501);
   return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE && code != CURLE_URL_MALFORMAT &&
-         code != CURLE_UNSUPPORTED_PROTOCOL && code != CURLE_TOO_MANY_REDIRECTS;
+         code != CURLE_UNSUPPORTED_PROTOCOL;
 }
 
 void CollectTexts(const xmlNode* node, std::span<const std::string> path, std::vector<std::string>& texts) {
@@ -53,7 +53,28 @@ void CollectTexts(const xmlNode* node, std::span<const std::string> path, std::v
   }
 }
 
+// Returns an empty string if `url` lacks the part.
+std::string GetUrlPart(CURLU* url, CURLUPart part, unsigned flags = 0) {
+  char* text = nullptr;
+  if (curl_url_get(url, part, &text, flags) != CURLUE_OK) return "";
+  return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
+}
+
 }  // namespace
+
+void CheckHostIsAllowed(const std::string& url, const AllowedHosts& allowed_hosts) {
+  if (!allowed_hosts) return;
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parts(curl_url(), curl_url_cleanup);
+  if (const CURLUcode code = curl_url_set(parts.get(), CURLUPART_URL, url.c_str(), 0); code != CURLUE_OK)
+    ThrowError("the URL is not valid: {}", curl_url_strerror(code));
+  const std::string host = GetUrlPart(parts.get(), CURLUPART_HOST);
+  const std::string address = host + ":" + GetUrlPart(parts.get(), CURLUPART_PORT, CURLU_DEFAULT_PORT);
+  const bool has_default_port = GetUrlPart(parts.get(), CURLUPART_PORT, CURLU_NO_DEFAULT_PORT).empty();
+  const bool is_allowed = std::ranges::any_of(*allowed_hosts, [&](const std::string& entry) {
+    return absl::EqualsIgnoreCase(entry, address) || (has_default_port && absl::EqualsIgnoreCase(entry, host));
+  });
+  if (!is_allowed) ThrowError("{} is not in the worker's allowed_hosts", address);
+}
 
 std::vector<std::string> SelectXmlTexts(const std::string& xml, const std::vector<std::string>& path) {
   const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
@@ -78,7 +99,8 @@ std::string TransferResponse::DescribeStatus() const {
   return text;
 }
 
-TransferClient::TransferClient(std::optional<S3Options> s3) : s3_(std::move(s3)) {
+TransferClient::TransferClient(std::optional<S3Options> s3, AllowedHosts allowed_hosts)
+    : s3_(std::move(s3)), allowed_hosts_(std::move(allowed_hosts)) {
   curl_global_init(CURL_GLOBAL_DEFAULT);
   xmlInitParser();
 }
@@ -103,14 +125,12 @@ int TransferClient::AttemptRequest(void* handle, const TransferRequest& request,
     // The service refuses a body that differs from this hash.
     headers.push_back("x-amz-content-sha256: " + ComputeSha256(AsBytes(request.body)));
     if (!s3_->session_token.empty()) headers.push_back("x-amz-security-token: " + s3_->session_token);
-  } else {
-    curl_easy_setopt(handle, CURLOPT_FOLLOWLOCATION, 1L);
-    curl_easy_setopt(handle, CURLOPT_MAXREDIRS, kMaxRedirectCount);
   }
+  if (request.timeout) curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(*request.timeout / 1ms));
   if (request.method == "PUT" || request.method == "POST") {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
-    headers.emplace_back("Content-Type: application/octet-stream");
+    headers.push_back("Content-Type: " + request.content_type);
   }
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr, curl_slist_free_all);
   for (const std::string& header : headers) header_list.reset(curl_slist_append(header_list.release(), header.c_str()));
@@ -134,21 +154,39 @@ int TransferClient::AttemptRequest(void* handle, const TransferRequest& request,
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
   error = message[0] != 0 ? message.data() : curl_easy_strerror(code);
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  const char* redirect_url = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_REDIRECT_URL, &redirect_url);
+  if (redirect_url != nullptr) response.redirect_url = redirect_url;
   for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;)
     response.headers[absl::AsciiStrToLower(header->name)] = header->value;
   return sink.is_cut_off ? CURLE_OK : code;
 }
 
+// libcurl would connect to the host of a redirect before any callback could refuse it.
 TransferResponse TransferClient::SendRequest(const TransferRequest& request) {
+  TransferRequest redirected = request;
+  for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    CheckHostIsAllowed(redirected.url, allowed_hosts_);
+    TransferResponse response = SendWithRetries(redirected);
+    if (s3_ || request.method != "GET" || response.redirect_url.empty()) return response;
+    redirected.url = response.redirect_url;
+  }
+  ThrowError("the server redirects more than {} times", kMaxRedirectCount);
+}
+
+TransferResponse TransferClient::SendWithRetries(const TransferRequest& request) {
   Handle handle = TakeHandle();
   Duration delay = kFirstRetryDelay;
   for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
     TransferResponse response;
     std::string error;
     const int code = AttemptRequest(handle.get(), request, response, error);
-    if (attempt_count < kMaxAttemptCount && IsTemporaryFailure(code, response.status)) {
-      std::this_thread::sleep_for(delay);
-      continue;
+    if (IsTemporaryFailure(code, response.status)) {
+      if (attempt_count < kMaxAttemptCount && !request.timeout) {
+        std::this_thread::sleep_for(delay);
+        continue;
+      }
+      has_failed_temporarily_ = true;
     }
     if (code != CURLE_OK) ThrowError("{}", error);
     const std::lock_guard lock(mutex_);

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "base/time.h"
 
 namespace stripecast {
 
@@ -34,6 +37,8 @@ struct TransferRequest {
   std::vector<std::string> headers;
   std::string_view body;
   size_t max_response_size = size_t{16} << 20;  // A longer body is cut off.
+  std::string content_type = "application/octet-stream";
+  std::optional<Duration> timeout;  // If set, the request has one attempt of at most this duration.
 };
 
 struct TransferResponse {
@@ -45,27 +50,39 @@ struct TransferResponse {
   long status = 0;
   std::map<std::string, std::string> headers;
   std::string body;
+  std::string redirect_url;  // Absolute; empty unless the status is a redirect.
 };
+
+// Entries of the form HOST:PORT, or HOST for the default port of a URL's scheme. nullopt allows every host.
+using AllowedHosts = std::optional<std::vector<std::string>>;
+
+// Throws unless `allowed_hosts` has the host and port to which libcurl would connect for `url`.
+void CheckHostIsAllowed(const std::string& url, const AllowedHosts& allowed_hosts);
 
 // Blocking HTTP requests through libcurl, on connections that are kept open. Thread-safe.
 class TransferClient {
  public:
-  // With `s3`, it signs each request. Otherwise it follows redirects.
-  explicit TransferClient(std::optional<S3Options> s3 = std::nullopt);
+  // With `s3`, it signs each request. Otherwise it follows the redirects of a GET, to `allowed_hosts` only.
+  explicit TransferClient(std::optional<S3Options> s3 = std::nullopt, AllowedHosts allowed_hosts = std::nullopt);
 
   // Repeats the request for about 15 s while it gets no complete response, or one with a temporary error. Throws if the
   // last attempt has no response.
   TransferResponse SendRequest(const TransferRequest& request);
+  // Returns whether the last attempt of any request has ended with a temporary error.
+  [[nodiscard]] bool has_failed_temporarily() const { return has_failed_temporarily_; }
 
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;
 
   Handle TakeHandle();
+  TransferResponse SendWithRetries(const TransferRequest& request);
   // Returns libcurl's code, and sets `error` unless that is 0.
   int AttemptRequest(void* handle, const TransferRequest& request, TransferResponse& response,
                      std::string& error) const;
 
   std::optional<S3Options> s3_;
+  AllowedHosts allowed_hosts_;
+  std::atomic<bool> has_failed_temporarily_ = false;
   std::mutex mutex_;
   std::vector<Handle> idle_handles_;
 };

@@ -79,6 +79,8 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
     check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
     check_call("PUT", "/v1/titles/{name}/rights", {"available_from_unix_s": 0, "available_until_unix_s": 0})
     check_call("DELETE", "/v1/titles/{name}/streams")
+    check_call("POST", "/v1/jobs", {"title": "queued", "sources": ["s3://films/queued.mp4"]})
+    assert check_call("GET", "/v1/jobs")["jobs"]
     check_call("POST", "/v1/catalog/restore")
     check_call("DELETE", "/v1/accounts/{account}/streams")
     batch = check_call("GET", "/v1/positions")["batch"]

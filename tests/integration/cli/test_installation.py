@@ -43,7 +43,7 @@ def test_packaged_programs_start_a_cluster_ingest_and_play(
     cluster.play(film.stem, output=tmp_path / "output").assert_ends_without_stall()
     assert (tmp_path / "output").read_bytes() == film.read_bytes()
     assert cluster.request("GET", "/main.js", role=None).status == 200
-    assert len(list((prefix / "lib" / "systemd" / "system").glob("*.service"))) == 4
+    assert len(list((prefix / "lib" / "systemd" / "system").glob("*.service"))) == 5
 
 
 def test_apt_resolves_the_dependencies_of_both_packages(tmp_path: Path) -> None:

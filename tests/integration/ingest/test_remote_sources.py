@@ -1,61 +1,17 @@
 """`ingest` reads HTTP and S3 URLs by range."""
 
 import re
-import threading
-from collections.abc import Callable, Iterator
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 
+from tests.support.file_server import FileServer
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.masters import make_master
 from tests.support.media_samples import SUBTITLES, generate_sample
 from tests.support.minio_server import BUCKET, MinioServer
 from tests.support.title_tracks import get_title, list_tracks
-
-
-class RangeHandler(BaseHTTPRequestHandler):
-    server: "FileServer"
-    protocol_version = "HTTP/1.1"
-
-    def do_GET(self) -> None:
-        first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
-        content = self.server.content
-        status = self.server.choose_status(self.path, first)
-        body = {200: content, 206: content[first : last + 1]}.get(status, b"")
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(content)}")
-        self.send_header("ETag", self.server.choose_tag(first))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def log_message(self, *arguments: object) -> None:
-        pass
-
-
-class FileServer(ThreadingHTTPServer):
-    """Serves `content` at every path. The two functions get the offset of the requested range."""
-
-    request_queue_size = 64
-
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), RangeHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
-        self.content = b""
-        self.choose_status: Callable[[str, int], int] = lambda path, offset: 206
-        self.choose_tag: Callable[[int], str] = lambda offset: '"1"'
-
-
-@pytest.fixture
-def server(monkeypatch: pytest.MonkeyPatch) -> Iterator[FileServer]:
-    monkeypatch.setenv("no_proxy", "127.0.0.1")
-    with FileServer() as file_server:
-        threading.Thread(target=file_server.serve_forever, daemon=True).start()
-        yield file_server
-        file_server.shutdown()
 
 
 @pytest.fixture
@@ -101,39 +57,41 @@ def test_master_is_encoded_from_a_bucket(
 
 
 def test_temporary_errors_are_retried_and_the_query_stays_secret(
-    cluster: LocalCluster, server: FileServer, make_film: MakeFilm
+    cluster: LocalCluster, file_server: FileServer, make_film: MakeFilm
 ) -> None:
-    server.content = make_film().read_bytes()
+    file_server.content = make_film().read_bytes()
     statuses = [503, 206, 500]
-    server.choose_status = lambda path, offset: (statuses.pop() if statuses else 206) if "?key=secret" in path else 403
-    result = cluster.run("--json", "ingest", f"{server.url}/my%20film.mp4?key=secret")
+    file_server.choose_status = (
+        lambda path, offset: (statuses.pop() if statuses else 206) if "?key=secret" in path else 403
+    )
+    result = cluster.run("--json", "ingest", f"{file_server.url}/my%20film.mp4?key=secret")
     assert "secret" not in result.stdout + result.stderr
-    assert cluster.export_title("my film") == server.content
+    assert cluster.export_title("my film") == file_server.content
 
 
 @pytest.mark.parametrize("mode", ["unchanged", "tracks", "encode"])
 def test_missing_truncated_or_changing_source_publishes_nothing(
-    cluster: LocalCluster, server: FileServer, make_film: MakeFilm, encode_options: list[object], mode: str
+    cluster: LocalCluster, file_server: FileServer, make_film: MakeFilm, encode_options: list[object], mode: str
 ) -> None:
     options_by_mode: dict[str, list[object]] = {"unchanged": [], "tracks": ["--as-tracks"], "encode": encode_options}
     options = options_by_mode[mode]
 
     def assert_refused(cause: str, name: str = "film.mp4") -> None:
-        result = cluster.run("ingest", f"{server.url}/{name}", *options, check=False)
+        result = cluster.run("ingest", f"{file_server.url}/{name}", *options, check=False)
         assert result.returncode == 1 and re.search(cause, result.stderr), result
 
     content = make_film(bitrate_mbit=10).read_bytes()
-    server.content = content[:-100_000]
+    file_server.content = content[:-100_000]
     assert_refused("truncated|cannot encode")
-    server.content = content
-    server.choose_tag = lambda offset: '"2"' if offset == 15 << 20 else '"1"'
+    file_server.content = content
+    file_server.choose_tag = lambda offset: '"2"' if offset == 15 << 20 else '"1"'
     assert_refused("has changed on the server")
-    server.choose_tag = lambda offset: '"1"'
-    server.choose_status = lambda path, offset: 404 if offset == 15 << 20 else 206
+    file_server.choose_tag = lambda offset: '"1"'
+    file_server.choose_status = lambda path, offset: 404 if offset == 15 << 20 else 206
     assert_refused("status 404")
-    server.choose_status = lambda path, offset: 404
+    file_server.choose_status = lambda path, offset: 404
     assert_refused("status 404")
-    server.choose_status = lambda path, offset: 200
+    file_server.choose_status = lambda path, offset: 200
     assert_refused("ignores range requests")
     assert_refused("download a package", "master.m3u8")
     assert cluster.list_title_names() == []

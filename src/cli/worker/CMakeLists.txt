@@ -1,0 +1,1 @@
+stripecast_add_library(worker DEPENDS stripecast_ingest_remote stripecast_restart stripecast_session)

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <fstream>
+
+#include "cli/restart/child_process.h"
+#include "cli/session/worker_config.h"
+#include "cli/worker/attempt_result.h"
+#include "protocol/api_error.h"
+
+namespace stripecast {
+
+// A child process that runs `stripecast ingest` for one job, so that a crash on a bad source ends only that attempt. It
+// gets SIGTERM when the worker dies.
+class IngestProcess {
+ public:
+  // `request` is that of POST /v1/job-leases. The child has no credential of the cluster but `token`.
+  IngestProcess(const WorkerConfig& config, const Json& request, const std::string& token);
+
+  // Reads the child's progress. Returns nullopt while it runs.
+  std::optional<AttemptResult> PollResult();
+  // Returns after the child's end, with its success if it has finished first.
+  AttemptResult StopChild();
+
+  [[nodiscard]] const std::string& stage() const { return stage_; }
+  [[nodiscard]] double progress() const { return progress_; }
+
+ private:
+  // The child's TMPDIR, which is removed also if the child is killed.
+  struct TemporaryDirectory {
+    TemporaryDirectory();
+    TemporaryDirectory(const TemporaryDirectory&) = delete;
+    TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+    ~TemporaryDirectory();
+
+    std::string path;
+  };
+
+  void ReadEvents();
+
+  TemporaryDirectory directory_;
+  std::optional<ChildProcess> child_;
+  std::ifstream events_;  // The child's standard output.
+  std::string partial_line_;
+  std::string stage_ = "reading";
+  double progress_ = 0;
+  std::optional<AttemptResult> reported_failure_;
+  std::optional<AttemptResult> result_;
+};
+
+}  // namespace stripecast

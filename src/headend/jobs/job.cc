@@ -1,0 +1,170 @@
+#include "headend/jobs/job.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <boost/url/parse.hpp>
+#include <set>
+
+#include "base/quote.h"
+#include "protocol/json_fields.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxSourceCount = 32;
+constexpr size_t kMaxRequestSize = 8192;
+constexpr size_t kMaxErrorSize = 1000;
+constexpr uint32_t kMaxAttemptCount = 10;
+constexpr uint32_t kMaxWebhookAttemptCount = 10;
+constexpr int64_t kFirstRetryDelaySeconds = 4;
+constexpr std::string_view kS3Prefix = "s3://";
+
+bool IsHttpUrl(const std::string& text) {
+  const auto url = boost::urls::parse_uri(text);
+  return url && (text.starts_with("http://") || text.starts_with("https://")) && !url->encoded_host().empty();
+}
+
+// `ingest` names a source by its decoded path, and takes any argument without these schemes for a local file.
+bool IsSourceUrl(const std::string& text) {
+  if (!text.starts_with(kS3Prefix) && !IsHttpUrl(text)) return false;
+  const std::string path = text.starts_with(kS3Prefix) ? text : boost::urls::parse_uri(text)->path();
+  const std::vector<std::string> segments = absl::StrSplit(path, '/');
+  return std::ranges::count(segments, "..") == 0 && std::ranges::none_of(path, absl::ascii_iscntrl);
+}
+
+std::string RedactUrl(const std::string& text) {
+  if (!IsHttpUrl(text)) return text;
+  const boost::urls::url_view url = *boost::urls::parse_uri(text);
+  return fmt::format("{}://{}{}", std::string(url.scheme()), std::string(url.encoded_host_and_port()),
+                     std::string(url.encoded_path()));
+}
+
+void EndJob(Job& job, JobState state, int64_t now_unix_s) {
+  job.state = state;
+  job.ended_unix_s = now_unix_s;
+  job.claimable_unix_s = 0;
+  if (!job.request.webhook_url.empty()) job.webhook_state = WebhookState::kPending;
+  if (state == JobState::kSucceeded) job.progress = 1;
+}
+
+}  // namespace
+
+Result<JobRequest> ParseJobRequest(const Json& body) {
+  JobRequest request;
+  Result<> status;
+  const auto read_field = [&]<typename Field>(const char* key, Field& field, bool is_required = false) {
+    Result<Field> value = GetJsonField<Field>(body, key, is_required ? std::nullopt : std::optional(field));
+    if (value) field = std::move(*value);
+    if (!value && status) status = ForwardError(value);
+  };
+  read_field("title", request.title, /*is_required=*/true);
+  read_field("sources", request.sources, /*is_required=*/true);
+  read_field("encode", request.encode);
+  read_field("thumbnails", request.thumbnails);
+  read_field("replace", request.replace);
+  read_field("webhook_url", request.webhook_url);
+  read_field("max_attempts", request.max_attempts);
+  if (status) status = ValidateTitleName(request.title);
+  if (!status) return ForwardError(status);
+
+  constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+  if (const size_t size = SerializeJson(body).size(); size > kMaxRequestSize)
+    return MakeError(kCode, "the job has {} bytes; the limit is {}", size, kMaxRequestSize);
+  if (request.sources.empty() || request.sources.size() > kMaxSourceCount)
+    return MakeError(kCode, "the field \"sources\" has {} URLs; expected 1 to {}", request.sources.size(),
+                     kMaxSourceCount);
+  if (const auto source = std::ranges::find_if_not(request.sources, IsSourceUrl); source != request.sources.end()) {
+    return MakeError(kCode, R"(sources[{}] must be a valid https://, http:// or s3:// URL without ".." in its path)",
+                     source - request.sources.begin());
+  }
+  if (!request.webhook_url.empty() && !IsHttpUrl(request.webhook_url))
+    return MakeError(kCode, "the field \"webhook_url\" must be a valid https:// or http:// URL");
+  if (request.max_attempts == 0 || request.max_attempts > kMaxAttemptCount)
+    return MakeError(kCode, "the field \"max_attempts\" is {}; expected 1 to {}", request.max_attempts,
+                     kMaxAttemptCount);
+  return request;
+}
+
+Result<AttemptOutcome> ParseAttemptOutcome(std::string_view text) {
+  using enum AttemptOutcome;
+  if (text == "succeeded") return kSucceeded;
+  if (text == "failed") return kFailed;
+  if (text == "failed_temporarily") return kFailedTemporarily;
+  if (text == "stopped") return kStopped;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the field \"outcome\" is {}; expected succeeded, failed, failed_temporarily or stopped",
+                   QuoteText(text.substr(0, 100)));
+}
+
+Json DescribeJob(const Job& job) {
+  Json description = job;
+  for (const char* key : {"request", "sequence_number", "lease_id", "claimable_unix_s", "webhook_attempt_count"})
+    description.erase(key);
+  description["title"] = job.request.title;
+  for (const std::string& source : job.request.sources) description["sources"].push_back(RedactUrl(source));
+  return description;
+}
+
+std::optional<size_t> ChooseJob(std::span<const Job> jobs, uint64_t lease_id, int64_t now_unix_s) {
+  std::optional<size_t> webhook_index;
+  std::optional<size_t> ingest_index;
+  std::set<std::string_view> earlier_titles;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    const Job& job = jobs[index];
+    if (job.lease_id == lease_id) return index;
+    if (!job.HasTask() || (!job.HasEnded() && !earlier_titles.insert(job.request.title).second)) continue;
+    std::optional<size_t>& chosen_index = job.HasEnded() ? webhook_index : ingest_index;
+    if (!chosen_index && job.claimable_unix_s <= now_unix_s) chosen_index = index;
+  }
+  return webhook_index ? webhook_index : ingest_index;
+}
+
+void ClaimJob(Job& job, uint64_t lease_id, uint32_t lease_s, int64_t now_unix_s) {
+  if (job.lease_id == lease_id) return;
+  if (job.lease_id != 0)
+    return EndAttempt(job, AttemptOutcome::kFailedTemporarily, "the worker's lease has expired", now_unix_s);
+  job.lease_id = lease_id;
+  job.claimable_unix_s = now_unix_s + lease_s;
+  ++(job.HasEnded() ? job.webhook_attempt_count : job.attempt_count);
+  if (!job.HasEnded()) job.state = JobState::kRunning;
+}
+
+void EndAttempt(Job& job, AttemptOutcome outcome, const std::string& error, int64_t now_unix_s) {
+  const bool is_webhook = job.HasEnded();
+  const bool has_succeeded = outcome == AttemptOutcome::kSucceeded;
+  uint32_t& attempt_count = is_webhook ? job.webhook_attempt_count : job.attempt_count;
+  bool is_retried = true;
+  job.lease_id = 0;
+  if (outcome == AttemptOutcome::kStopped) {
+    --attempt_count;
+    job.claimable_unix_s = 0;
+  } else {
+    (is_webhook ? job.webhook_error : job.error) = has_succeeded ? "" : error.substr(0, kMaxErrorSize);
+    is_retried = outcome == AttemptOutcome::kFailedTemporarily &&
+                 attempt_count < (is_webhook ? kMaxWebhookAttemptCount : job.request.max_attempts);
+    job.claimable_unix_s = now_unix_s + (kFirstRetryDelaySeconds << (attempt_count - 1));
+  }
+  if (is_webhook) {
+    if (!is_retried) job.webhook_state = has_succeeded ? WebhookState::kDelivered : WebhookState::kFailed;
+  } else if (has_succeeded) {
+    EndJob(job, JobState::kSucceeded, now_unix_s);
+  } else if (job.is_cancel_requested || !is_retried) {
+    EndJob(job, job.is_cancel_requested ? JobState::kCancelled : JobState::kFailed, now_unix_s);
+  } else {
+    job.state = JobState::kQueued;
+    job.stage.clear();
+    job.progress = 0;
+  }
+}
+
+void CancelJob(Job& job, int64_t now_unix_s) {
+  if (job.HasEnded()) return;
+  job.is_cancel_requested = true;
+  if (job.lease_id != 0 && job.claimable_unix_s > now_unix_s) return;
+  job.lease_id = 0;
+  EndJob(job, JobState::kCancelled, now_unix_s);
+}
+
+}  // namespace stripecast
