@@ -320,7 +320,7 @@ def test_position_lists_include_long_playing_stream(start_cluster):
 
 
 def test_position_lists_work_with_long_history(start_cluster):
-    """The bucket files have the size that docs/design/positions.md gives for 30 days: 0.9 GB, which the test needs once in
+    """The bucket files have the size that journal/positions.md gives for 30 days: 0.9 GB, which the test needs once in
     TMPDIR. The test first waits until the nodes have read every file once. No process is faulty.
     Expected: one of five revocations succeeds and ends the account's player, and the account's positions are
     listed.

@@ -145,7 +145,7 @@ def test_group_admission_works_after_owner_with_wrong_clock(start_cluster):
 
 
 def test_group_admission_stops_with_half_of_nodes_dead(start_cluster):
-    """A group with two or more faulty slots admits nobody, and answers `unavailable` (docs/design/admission.md). Four nodes
+    """A group with two or more faulty slots admits nobody, and answers `unavailable` (journal/admission.md). Four nodes
     of eight die, as when one of two hosts fails.
     """
     cluster = start_cluster(spares=0)

@@ -333,7 +333,7 @@ def test_etcd_recovery_admits_viewers_of_healthy_group(start_cluster):
 
 
 def test_etcd_recovery_activates_restarted_nodes(start_cluster):
-    """Trigger: group 0 is switched off, and a new title is saved in group 1, which docs/design/catalog.md allows. Two nodes
+    """Trigger: group 0 is switched off, and a new title is saved in group 1, as the catalog allows. Two nodes
     of group 1 then restart with intact disks, 15 s apart. etcd has no fault.
     Expected: both nodes become active, and the earlier title of group 1 admits viewers.
     """

@@ -111,7 +111,7 @@ def test_removal_and_rebalance_end_after_power_loss(start_cluster):
 
 @pytest.mark.slow
 def test_removal_and_rebalance_succeed_after_drain(start_cluster):
-    """The nodes have 150 records in each bucket file, which is 7% of the 30 days that docs/design/positions.md computes. No
+    """The nodes have 150 records in each bucket file, which is 7% of the 30 days that journal/positions.md computes. No
     fault.
     Expected: `groups drain 0 --wait` and then `groups remove 0` exit 0.
     """

@@ -228,7 +228,7 @@ def test_resumes_succeed_with_full_disks(start_cluster):
 
 @pytest.mark.isolated
 def test_resumes_succeed_with_full_archive(start_cluster):
-    """The bucket files have the size that docs/design/positions.md gives for 30 days: 0.9 GB, which the test needs once in
+    """The bucket files have the size that journal/positions.md gives for 30 days: 0.9 GB, which the test needs once in
     TMPDIR. The viewers are paused, so that they need no CPU time. Each attempt to recover their reservations makes
     each node decode about 900 bucket files, which takes longer than the request's timeout. The owner repeats the
     request without end.
