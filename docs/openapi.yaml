@@ -1077,6 +1077,7 @@ components:
               available_from_unix_s: {type: integer}
               available_until_unix_s: {type: integer}
               is_saved: {type: boolean, description: False if the name has no title at present.}
+              is_deleted: {type: boolean, x-internal: true, description: True if its last title was deleted.}
     StreamList:
       description: From the latest start or resume to the earliest.
       content:

@@ -53,8 +53,11 @@ class DirectoryStore final : public BackupStore {
     ObjectSizes sizes;
     if (!fs::exists(root_ / directory)) return sizes;
     for (const fs::directory_entry& entry : fs::directory_iterator(root_ / directory)) {
+      if (std::error_code ignored; entry.is_directory(ignored)) continue;
       std::error_code error;  // A temporary file may have been renamed since.
       const uint64_t size = entry.file_size(error);
+      if (error && error != std::errc::no_such_file_or_directory)
+        ThrowError("cannot read the size of {}: {}", entry.path().string(), error.message());
       if (!error) sizes[directory + "/" + entry.path().filename().string()] = size;
     }
     return sizes;
@@ -98,7 +101,8 @@ void BackupStore::WriteObject(const std::string& key, std::string_view data) {
 
 std::shared_ptr<BackupStore> OpenBackupStore(const std::string& location, const std::string& s3_config_path) {
   if (location.starts_with(kS3Scheme)) return OpenS3Store(S3Location(location), LoadS3Options(s3_config_path));
-  if (location.contains("://")) ThrowError("{} is neither a directory nor s3://BUCKET/PREFIX", location);
+  if (location.contains("://") || location.starts_with("s3:"))
+    ThrowError("{} is neither a directory nor s3://BUCKET/PREFIX", location);
   return std::make_shared<DirectoryStore>(location);
 }
 

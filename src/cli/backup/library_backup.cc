@@ -45,14 +45,11 @@ struct TitleUpload {
 
 class LibraryBackup {
  public:
-  LibraryBackup(const LibraryJob& job, bool is_verifying) : job_(job), is_verifying_(is_verifying) {}
+  LibraryBackup(const LibraryJob& job, const BackupOptions& options) : job_(job), options_(options) {}
 
   BackupReport Run() {
-    const auto list_objects = [store = job_.store] {
-      store->BeginWriting();
-      return store->ListAllObjects();
-    };
-    objects_ = WaitForTask(session_, RunBlocking<ObjectSizes>(session_, list_objects));
+    WaitForTask(session_, RunBlocking(session_, [store = job_.store] { store->BeginWriting(); }));
+    report_.initial_objects = objects_ = ListObjects();
     const bool has_previous = ReadPreviousSnapshot();
     BackUpTitles();
     // These follow the long step, and the revocations come last, so that they cover all that the snapshot has.
@@ -64,8 +61,10 @@ class LibraryBackup {
       *snapshot_.mutable_revocations() = previous_.revocations();
       snapshot_.set_revocation_count(previous_.revocation_count());
     }
+    const bool has_later_snapshot = CheckForConcurrentRun();
     snapshot_.set_creation_unix_s(previous_.creation_unix_s());
-    report_.is_unchanged = has_previous && snapshot_.SerializeAsString() == previous_.SerializeAsString();
+    report_.is_unchanged =
+        has_previous && !has_later_snapshot && snapshot_.SerializeAsString() == previous_.SerializeAsString();
     if (!report_.is_unchanged) {
       snapshot_.set_creation_unix_s(session_.GetRuntime().loop.GetWallTime().time_since_epoch() / 1s);
       WriteSnapshot(*job_.store, ++report_.snapshot_number, snapshot_);
@@ -74,6 +73,25 @@ class LibraryBackup {
   }
 
  private:
+  ObjectSizes ListObjects() {
+    return WaitForTask(session_,
+                       RunBlocking<ObjectSizes>(session_, [store = job_.store] { return store->ListAllObjects(); }));
+  }
+
+  // A bucket has no lock. Throws if another run has deleted an object that the snapshot needs, and returns whether one
+  // has added a snapshot, which this one must then follow.
+  bool CheckForConcurrentRun() {
+    const ObjectSizes objects = ListObjects();
+    for (const Snapshot::Object& object : ListNeededObjects(snapshot_)) {
+      if (objects_.contains(object.key()) && !objects.contains(object.key()))
+        ThrowError("{} was deleted during the backup, as by another run with --keep; repeat the command", object.key());
+    }
+    const std::map<uint32_t, std::string> keys = FindSnapshotKeys(objects);
+    if (keys.empty() || keys.rbegin()->first <= report_.snapshot_number) return false;
+    report_.snapshot_number = keys.rbegin()->first;
+    return true;
+  }
+
   // Returns whether the last snapshot is intact. Otherwise, an earlier one may take its place in `previous_`.
   bool ReadPreviousSnapshot() {
     const std::map<uint32_t, std::string> keys = FindSnapshotKeys(objects_);
@@ -96,12 +114,15 @@ class LibraryBackup {
       ThrowError("the cluster has no title, but the backup has {}; restore it first, or choose another location",
                  previous_.titles_size());
     }
+    for (const auto& [name, title] : previous_titles_) {
+      if (!titles.contains(name)) KeepUnlessDeleted(*title);
+    }
     const auto prepared_titles = FetchTitles(session_, &CatalogApi::ListPreparedTitles);
     std::vector<Snapshot::Title> entries;
     std::vector<uint64_t> sizes;
     for (const auto& [name, title] : titles) {
       entries.emplace_back().set_name(name);
-      sizes.push_back(!is_verifying_ && objects_.contains(MakeTitleKey(title)) ? 0 : CountDataBytes(title));
+      sizes.push_back(!options_.is_verifying && objects_.contains(MakeTitleKey(title)) ? 0 : CountDataBytes(title));
     }
     const std::vector<Result<>> results = MoveTitles(job_, sizes, [&](size_t index, ProgressObserver on_progress) {
       const std::string& name = entries[index].name();
@@ -113,23 +134,50 @@ class LibraryBackup {
       const std::string name = entries[index].name();
       if (results[index]) {
         *snapshot_.add_titles() = std::move(entries[index]);
-      } else if (remaining_titles.contains(name)) {  // Otherwise it was deleted during the run.
+      } else if (remaining_titles.contains(name)) {
         job_.on_failure(QuoteText(name), results[index].error().message);
-        if (previous_titles_.contains(name)) *snapshot_.add_titles() = *previous_titles_[name];
+        if (previous_titles_.contains(name))
+          *snapshot_.add_titles() = entries[index].has_object() ? entries[index] : *previous_titles_[name];
+      } else if (previous_titles_.contains(name)) {
+        KeepUnlessDeleted(*previous_titles_[name]);
       }
     }
+    std::sort(snapshot_.mutable_titles()->begin(), snapshot_.mutable_titles()->end(),
+              [](const Snapshot::Title& left, const Snapshot::Title& right) { return left.name() < right.name(); });
+  }
+
+  // The cluster does not list `title`, so the backup may have its only copy.
+  void KeepUnlessDeleted(const Snapshot::Title& title) {
+    if (options_.drops_missing_titles) return;
+    const std::string subject = QuoteText(title.name());
+    std::optional<TitleAbsence> absence;
+    TryStep(job_, subject,
+            [&] { absence = WaitForTask(session_, FetchTitleAbsence(session_.GetHeadends(), title.name())); });
+    if (absence == TitleAbsence::kDeleted) return;
+    // The positions are restored last, so a snapshot of such a cluster would lack them too.
+    if (absence == TitleAbsence::kNeverSaved) {
+      ThrowError("the backup has {}, which this cluster has never had; finish its restore first, or add --drop-missing",
+                 subject);
+    }
+    if (absence == TitleAbsence::kLost)
+      job_.on_failure(subject, "it was lost with its group; run `stripecast restore`, or add --drop-missing");
+    *snapshot_.add_titles() = title;
   }
 
   Task<> BackUpTitle(const proto::TitleInfo& title, bool is_prepared, Snapshot::Title& entry,
                      ProgressObserver on_progress) {
     const Result<> read = co_await ReadTitleSettings(session_.GetHeadends(), is_prepared, entry);
     if (!read) co_return read;
+    // If the copy fails, the snapshot has the previous one with the present settings.
+    if (previous_titles_.contains(title.name())) *entry.mutable_object() = previous_titles_[title.name()]->object();
     const std::string key = MakeTitleKey(title);
     if (objects_.contains(key)) {
       const Result<> checked = co_await CheckTitleObject(title, key);
-      entry.mutable_object()->set_key(key);
-      entry.mutable_object()->set_size(objects_[key]);
-      if (checked) co_return {};
+      if (checked) {
+        entry.mutable_object()->set_key(key);
+        entry.mutable_object()->set_size(objects_[key]);
+        co_return {};
+      }
       spdlog::warn("copying {} again: {}", QuoteText(title.name()), checked.error().message);
     }
     co_return co_await CopyTitle(entry, std::move(on_progress));
@@ -139,10 +187,10 @@ class LibraryBackup {
     if (const auto previous = previous_titles_.find(title.name());
         previous != previous_titles_.end() && previous->second->object().key() == key) {
       const Result<> checked = CatchError([&] { CheckObjectSize(objects_, previous->second->object()); });
-      if (!checked || !is_verifying_) co_return checked;
+      if (!checked || !options_.is_verifying) co_return checked;
     }
     // No snapshot may have the size of this object, so its records must show that it is whole.
-    const size_t part_count = is_verifying_ ? ListCurrentParts(title).size() : 0;
+    const size_t part_count = options_.is_verifying ? ListCurrentParts(title).size() : 0;
     const auto verification =
         RunBlocking(session_, [store = job_.store, key, part_count] { VerifyTitleObject(*store, key, part_count); });
     co_return co_await verification;
@@ -167,6 +215,7 @@ class LibraryBackup {
     if (!committed) co_return committed;
     entry.mutable_object()->set_key(upload->key);
     entry.mutable_object()->set_size(upload->size);
+    objects_[upload->key] = upload->size;
     ++report_.copied_title_count;
     report_.copied_bytes += upload->size;
     co_return {};
@@ -179,10 +228,11 @@ class LibraryBackup {
     object.set_size(bytes.size());
     const Result<> is_stored = CatchError([&] {
       CheckObjectSize(objects_, object);
-      if (is_verifying_) ReadVerifiedObject(*job_.store, object.key());
+      if (options_.is_verifying) ReadVerifiedObject(*job_.store, object.key());
     });
     if (is_stored) return object;
     job_.store->WriteObject(object.key(), bytes);
+    objects_[object.key()] = bytes.size();
     report_.copied_bytes += bytes.size();
     return object;
   }
@@ -201,10 +251,10 @@ class LibraryBackup {
 
   const LibraryJob& job_;
   ClientSession& session_ = job_.session;
-  bool is_verifying_;
+  const BackupOptions& options_;
   std::unique_ptr<TitleClient> client_ =
       TitleClient::Create(session_.GetRuntime(), session_.GetHeadends(), session_.GetToken());
-  ObjectSizes objects_;
+  ObjectSizes objects_;  // The initial ones, and those that this run has written.
   Snapshot previous_;
   std::map<std::string, const Snapshot::Title*> previous_titles_;  // By name.
   BackupReport report_;
@@ -213,6 +263,8 @@ class LibraryBackup {
 
 }  // namespace
 
-BackupReport BackUpLibrary(const LibraryJob& job, bool is_verifying) { return LibraryBackup(job, is_verifying).Run(); }
+BackupReport BackUpLibrary(const LibraryJob& job, const BackupOptions& options) {
+  return LibraryBackup(job, options).Run();
+}
 
 }  // namespace stripecast

@@ -17,15 +17,14 @@ constexpr uint32_t kFormatVersion = 1;
 // It excludes files that others have put into the directories.
 const std::regex kKeyPattern(R"([a-z]+/(?:(\d{8})-)?([0-9a-f]{64})(?:\.[a-z]+)?)");
 
-std::vector<std::string> ListNeededKeys(const Snapshot& snapshot) {
-  std::vector<std::string> keys;
-  if (snapshot.has_revocations()) keys.push_back(snapshot.revocations().key());
-  for (const Snapshot::Title& title : snapshot.titles()) keys.push_back(title.object().key());
-  for (const Snapshot::Object& object : snapshot.positions()) keys.push_back(object.key());
-  return keys;
-}
-
 }  // namespace
+
+std::vector<Snapshot::Object> ListNeededObjects(const Snapshot& snapshot) {
+  std::vector<Snapshot::Object> objects(snapshot.positions().begin(), snapshot.positions().end());
+  if (snapshot.has_revocations()) objects.push_back(snapshot.revocations());
+  for (const Snapshot::Title& title : snapshot.titles()) objects.push_back(title.object());
+  return objects;
+}
 
 std::string MakeTitleKey(const proto::TitleInfo& title) {
   std::string text = fmt::format("{} {}", title.name().size(), title.name());
@@ -52,9 +51,9 @@ std::map<uint32_t, std::string> FindSnapshotKeys(const ObjectSizes& objects) {
 Snapshot ReadSnapshot(BackupStore& store, const std::string& key) {
   const Json content = Json::parse(ReadVerifiedObject(store, key), nullptr, /*allow_exceptions=*/false);
   Snapshot snapshot;
-  const auto is_valid_key = [](const std::string& needed) { return std::regex_match(needed, kKeyPattern); };
+  const auto is_valid_key = [](const Snapshot::Object& needed) { return std::regex_match(needed.key(), kKeyPattern); };
   if (!ParseMessageFromJson(content, snapshot, UnknownKeys::kIgnore) || snapshot.format_version() != kFormatVersion ||
-      !std::ranges::all_of(ListNeededKeys(snapshot), is_valid_key)) {
+      !std::ranges::all_of(ListNeededObjects(snapshot), is_valid_key)) {
     ThrowError("{} is not a snapshot of format version {}; a later version needs an upgrade", key, kFormatVersion);
   }
   snapshot.clear_format_version();
@@ -89,13 +88,22 @@ OpenedObject OpenTitleObject(BackupStore& store, const std::string& key) {
   return object;
 }
 
-uint64_t PruneSnapshots(BackupStore& store, size_t kept_count) {
+uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes& initial_objects) {
   const ObjectSizes objects = store.ListAllObjects();
   std::set<std::string> kept_keys;
   const std::map<uint32_t, std::string> snapshot_keys = FindSnapshotKeys(objects);
-  for (const auto& [number, key] : snapshot_keys | std::views::reverse | std::views::take(kept_count)) {
+  if (snapshot_keys.empty()) ThrowError("the snapshot of this run has disappeared");
+  for (const auto& [number, key] : snapshot_keys | std::views::reverse | std::views::take(kept_count))
     kept_keys.insert(key);
-    std::ranges::move(ListNeededKeys(ReadSnapshot(store, key)), std::inserter(kept_keys, kept_keys.end()));
+  for (const auto& [key, size] : objects) {
+    if (!initial_objects.contains(key)) kept_keys.insert(key);
+  }
+  for (const std::string& key : std::set(kept_keys)) {
+    if (!key.starts_with("snapshots/") || !std::regex_match(key, kKeyPattern)) continue;
+    for (const Snapshot::Object& object : ListNeededObjects(ReadSnapshot(store, key))) {
+      if (key == snapshot_keys.rbegin()->second) CheckObjectSize(objects, object);
+      kept_keys.insert(object.key());
+    }
   }
   // The snapshots go first, so that an interruption leaves none that lacks an object.
   uint64_t deleted_bytes = 0;

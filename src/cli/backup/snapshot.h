@@ -25,12 +25,16 @@ void WriteSnapshot(BackupStore& store, uint32_t number, Snapshot snapshot);
 
 // Throws unless `objects` has `object` with its size.
 void CheckObjectSize(const ObjectSizes& objects, const Snapshot::Object& object);
+// Returns the objects that a restore of `snapshot` reads.
+std::vector<Snapshot::Object> ListNeededObjects(const Snapshot& snapshot);
 // Returns the bytes of an object that MakeContentKey has named. Throws if they do not match that name.
 std::string ReadVerifiedObject(BackupStore& store, const std::string& key);
 // Opens a title's backup file. Throws unless its records are intact and describe the title that `key` stands for.
 OpenedObject OpenTitleObject(BackupStore& store, const std::string& key);
 
 // Deletes all but the last `kept_count` snapshots, and every object that those do not need. Returns the deleted bytes.
-uint64_t PruneSnapshots(BackupStore& store, size_t kept_count);
+// A bucket has no lock, so whatever is not among `initial_objects`, the listing at the start of this run, may belong to
+// a concurrent run, and stays. Throws, and deletes nothing, if the last snapshot lacks an object.
+uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes& initial_objects);
 
 }  // namespace stripecast

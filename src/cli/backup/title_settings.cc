@@ -1,5 +1,8 @@
 #include "cli/backup/title_settings.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/quote.h"
 #include "io/http/http.h"
 
 namespace stripecast {
@@ -33,6 +36,15 @@ bool IsSettingSet(const TitleSetting& setting, const Json& response) {
 
 }  // namespace
 
+Task<TitleAbsence> FetchTitleAbsence(HeadendClient& headends, std::string name) {
+  const auto rights = co_await CallRoute(headends, name, "rights", Json());
+  if (!rights && rights.error().code == ErrorCode::kNotFound) co_return TitleAbsence::kNeverSaved;
+  if (!rights) co_return ForwardError(rights);
+  if (rights->value("is_deleted", false)) co_return TitleAbsence::kDeleted;
+  if (rights->value("is_saved", false)) co_return TitleAbsence::kLost;
+  co_return TitleAbsence::kNeverSaved;
+}
+
 Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title) {
   for (const TitleSetting& setting : kTitleSettings) {
     if (setting.route == "preparation" && !is_prepared) continue;  // Its GET asks every group.
@@ -63,6 +75,12 @@ Task<> RestoreTitleSettings(HeadendClient& headends, const proto::LibrarySnapsho
     const auto present = co_await CallRoute(headends, title.name(), stored.route(), Json());
     if (!present && present.error().code != ErrorCode::kNotFound) co_return ForwardError(present);
     if (present && IsSettingSet(*setting, *present) && !is_replacing) continue;
+    // A restore sets this before it publishes the title, so it is not the remainder of an interrupted one.
+    if (present && precedes_title && present->value("is_saved", false) && !is_replacing) {
+      spdlog::warn("{} keeps having no window, although the snapshot has one; --replace sets it",
+                   QuoteText(title.name()));
+      continue;
+    }
     const auto response = co_await CallRoute(headends, title.name(), stored.route(), std::move(body));
     if (!response) co_return ForwardError(response);
   }

@@ -73,20 +73,26 @@ class LibraryBackupCommand : LibraryCommand {
 
   void AddOptions(CLI::App& app) {
     AddLocationOptions(app);
-    app.add_flag("--verify", is_verifying_, "Also read what earlier runs have copied, and replace what is damaged");
+    app.add_flag("--verify", options_.is_verifying,
+                 "Also read what earlier runs have copied, and replace what is damaged");
     app.add_option("--keep", kept_count_, "Then delete all but this many snapshots, and what only those had [all]")
         ->check(MakeRangeValidator(1, 1'000'000));
-    app.add_flag("--list", is_listing_, "Only list the snapshots; it needs no cluster")->excludes("--verify", "--keep");
+    app.add_flag("--drop-missing", options_.drops_missing_titles,
+                 "Leave out the titles that the cluster has lost or never had, like deleted ones");
+    app.add_flag("--list", is_listing_, "Only list the snapshots; it needs no cluster")
+        ->excludes("--verify", "--keep", "--drop-missing");
   }
 
   void Run(CommandContext& context) {
     if (is_listing_) return ListSnapshots(context);
     const LibraryJob job = MakeJob(context);
-    const BackupReport report = BackUpLibrary(job, is_verifying_);
+    const BackupReport report = BackUpLibrary(job, options_);
     uint64_t deleted_bytes = 0;
     const bool may_prune = kept_count_ != 0 && !HasFailed();
     if (may_prune) {
-      const auto prune = [store = job.store, count = kept_count_] { return PruneSnapshots(*store, count); };
+      const auto prune = [store = job.store, count = kept_count_, objects = report.initial_objects] {
+        return PruneSnapshots(*store, count, objects);
+      };
       TryStep(job, "with --keep",
               [&] { deleted_bytes = WaitForTask(job.session, RunBlocking<uint64_t>(job.session, prune)); });
     }
@@ -122,7 +128,7 @@ class LibraryBackupCommand : LibraryCommand {
     context.PrintResult(summaries, FormatTable(std::move(table)));
   }
 
-  bool is_verifying_ = false;
+  BackupOptions options_;
   bool is_listing_ = false;
   size_t kept_count_ = 0;
 };

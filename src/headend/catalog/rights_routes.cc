@@ -57,7 +57,8 @@ Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
   call.Reply({{"name", title->name()},
               {kFromField, title->rights().available_from_unix_s()},
               {kUntilField, title->rights().available_until_unix_s()},
-              {"is_saved", GetNamedVersion(*title) != 0}});
+              {"is_saved", GetNamedVersion(*title) != 0},
+              {"is_deleted", GetNamedVersion(*title) == 0 && title->last_version() != 0}});
   co_return {};
 }
 

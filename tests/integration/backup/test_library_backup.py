@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 
-from tests.support.api_calls import get_stream, list_account
+from tests.support.api_calls import get_stream, list_account, list_group_nodes, list_replica_groups
 from tests.support.backend import Backend
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
@@ -141,14 +141,16 @@ def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
     start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     location = tmp_path / "backup"
-    for name in ("deleted", "replaced"):
+    for name in ("deleted", "replaced", "relicensed"):
         original.run("ingest", make_film(seed=1), "--title", name)
     original.run("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
+    original.run("titles", "window", "relicensed", "--until", "2020-01-01T00:00:00Z")
     playback = original.play("film", "--account", "17")
     playback.wait_for_unit(0)
     original.run("backup", location)
     original.run("delete", "deleted")
     original.run("ingest", make_film(seed=2), "--title", "replaced", "--replace")
+    removed_window = original.run_json("titles", "window", "relicensed", "--until", "none")
     later_window = original.run_json("titles", "window", "film", "--until", "2998-01-01T00:00:00Z")
     assert 'cannot restore "replaced": the title exists with other content' in run_refused(
         original, "restore", location
@@ -164,6 +166,7 @@ def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
     original.run("restore", location, "--snapshot", 1)
     assert get_stream(original, playback.stream_id)["position_s"] >= 12
     assert original.run_json("titles", "window", "film") == later_window
+    assert original.run_json("titles", "window", "relicensed") == removed_window
 
     restored = start_cluster(group_size=3, spares=0, gateways=0)
     restored.run("restore", location)
@@ -265,9 +268,73 @@ def test_backup_of_a_failed_or_empty_cluster_loses_nothing(
                 with contextlib.suppress(FileNotFoundError):  # The node is deleting the previous version.
                     if (size := path.stat().st_size) > 500_000 and "positions" not in path.parts:
                         path.write_bytes(bytes(size))
+    window = original.run_json("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
     assert 'cannot back up "film"' in run_refused(original, "backup", location, "--keep", 1)
     empty.run("restore", location)
     assert empty.export_title("film") == make_film().read_bytes()
+    assert empty.run_json("titles", "window", "film") == window
+
+
+def test_backup_keeps_the_titles_of_an_abandoned_group(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    cluster, location = start_cluster(groups=2, group_size=3, spares=0, gateways=0), tmp_path / "backup"
+    for seed, name in enumerate(["film", "other"]):
+        cluster.run("ingest", make_film(seed=seed), "--title", name)
+    cluster.run("backup", location)
+    [group] = list_replica_groups(cluster, "film")
+    cluster.kill_processes(*list_group_nodes(cluster, group)[:2])
+    wait_until(lambda: cluster.attempt("groups", "abandon", group, "--accept-data-loss").returncode == 0, "removal", 90)
+    wait_until(lambda: cluster.list_title_names() == ["other"], "the title has left the catalog", 60)
+    assert 'cannot back up "film": it was lost' in run_refused(cluster, "backup", location, "--keep", 1)
+    assert cluster.run_json("restore", location)["restored_title_count"] == 1
+    assert cluster.export_title("film") == make_film(seed=0).read_bytes()
+    assert cluster.run_json("backup", location, "--keep", 1)["title_count"] == 2
+
+
+def test_backup_of_a_partly_restored_cluster_is_refused(
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    location = tmp_path / "backup"
+    original.run("ingest", make_film(seed=1), "--title", "second")
+    original.run("backup", location)
+    files = list_files(location)
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    restored.run("restore", location, "--title", "film")
+    assert '"second", which this cluster has never had' in run_refused(restored, "backup", location, "--keep", 1)
+    restored.run("titles", "window", "second", "--until", "2999-01-01T00:00:00Z")  # As a restore does before the copy.
+    assert '"second", which this cluster has never had' in run_refused(restored, "backup", location, "--keep", 1)
+    assert list_files(location) == files
+    assert restored.run_json("backup", location, "--drop-missing")["title_count"] == 1
+
+
+def write_s3_config(path: Path, minio: MinioServer, port: int) -> Path:
+    path.write_text(
+        f'endpoint = "http://127.0.0.1:{port}"\naccess_key_id = "{minio.access_key_id}"\n'
+        f'secret_access_key = "{minio.secret_access_key}"\n'
+    )
+    return path
+
+
+@pytest.mark.isolated
+def test_concurrent_backups_to_a_bucket_leave_a_complete_snapshot(
+    start_cluster: StartCluster, original: LocalCluster, make_film: MakeFilm, minio: MinioServer, tmp_path: Path
+) -> None:
+    original.run("backup", S3_LOCATION)
+    original.run("ingest", make_film(seed=1), "--title", "second")
+    relay = PausingRelay(minio.port, byte_count=1_000_000)  # Inside the upload of "second".
+    config = write_s3_config(tmp_path / "s3.toml", minio, relay.port)
+    slow_run = original.spawn_cli("backup", S3_LOCATION, "--keep", 1, "--jobs", 1, "--s3-config", config)
+    assert relay.has_paused.wait(120)
+    original.run("ingest", make_film(seed=2), "--title", "film", "--replace")
+    original.run("backup", S3_LOCATION, "--keep", 1)  # It deletes the version of "film" that the slow run has listed.
+    relay.may_continue.set()
+    assert slow_run.wait(120) == 1
+    relay.close_connections()
+
+    restored = start_cluster(group_size=3, spares=0, gateways=0)
+    restored.run("restore", S3_LOCATION)
+    assert read_library(restored) == read_library(original)
 
 
 @pytest.mark.isolated
@@ -278,11 +345,7 @@ def test_killed_backup_leaves_the_previous_snapshot_and_continues(
     original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
     original.run("ingest", make_film(bitrate_mbit=10), "--title", "large")
     relay = PausingRelay(minio.port, byte_count=15_000_000)  # Inside the second part of "large".
-    config = tmp_path / "s3.toml"
-    config.write_text(
-        f'endpoint = "http://127.0.0.1:{relay.port}"\naccess_key_id = "{minio.access_key_id}"\n'
-        f'secret_access_key = "{minio.secret_access_key}"\n'
-    )
+    config = write_s3_config(tmp_path / "s3.toml", minio, relay.port)
     process = original.spawn_cli("backup", S3_LOCATION, "--jobs", 1, "--s3-config", config)
     assert relay.has_paused.wait(120)
     process.kill()
@@ -303,6 +366,7 @@ def test_bucket_errors_name_their_cause(
     assert "NoSuchBucket" in run_refused(original, "backup", "s3://absent/backup")
     assert "names no bucket" in run_refused(original, "backup", "s3://")
     assert "neither a directory" in run_refused(original, "backup", f"{minio.endpoint}/{BUCKET}")
+    assert "neither a directory" in run_refused(original, "backup", f"s3:/{BUCKET}", "--list")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong-secret")
     error = run_refused(original, "restore", S3_LOCATION)
     assert "SignatureDoesNotMatch" in error and "wrong-secret" not in error
