@@ -92,7 +92,7 @@ uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes
   const ObjectSizes objects = store.ListAllObjects();
   std::set<std::string> kept_keys;
   const std::map<uint32_t, std::string> snapshot_keys = FindSnapshotKeys(objects);
-  if (snapshot_keys.empty()) ThrowError("the snapshot of this run has disappeared");
+  if (snapshot_keys.empty()) ThrowError("there is no snapshot; check the location");
   for (const auto& [number, key] : snapshot_keys | std::views::reverse | std::views::take(kept_count))
     kept_keys.insert(key);
   for (const auto& [key, size] : objects) {

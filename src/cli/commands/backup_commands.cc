@@ -81,10 +81,14 @@ class LibraryBackupCommand : LibraryCommand {
                  "Leave out the titles that the cluster has lost or never had, like deleted ones");
     app.add_flag("--list", is_listing_, "Only list the snapshots; it needs no cluster")
         ->excludes("--verify", "--keep", "--drop-missing");
+    app.add_flag("--prune-only", is_pruning_only_, "Only apply --keep, as on a full disk; it needs no cluster")
+        ->needs("--keep")
+        ->excludes("--verify", "--drop-missing");
   }
 
   void Run(CommandContext& context) {
     if (is_listing_) return ListSnapshots(context);
+    if (is_pruning_only_) return PruneStore(context);
     const LibraryJob job = MakeJob(context);
     const BackupReport report = BackUpLibrary(job, options_);
     uint64_t deleted_bytes = 0;
@@ -110,6 +114,13 @@ class LibraryBackupCommand : LibraryCommand {
   }
 
  private:
+  void PruneStore(const CommandContext& context) const {
+    const std::shared_ptr<BackupStore> store = OpenStore();
+    store->BeginWriting();
+    const uint64_t deleted_bytes = PruneSnapshots(*store, kept_count_, store->ListAllObjects());
+    context.PrintResult({{"deleted_bytes", deleted_bytes}}, "Deleted " + FormatBytes(deleted_bytes));
+  }
+
   void ListSnapshots(const CommandContext& context) const {
     const std::shared_ptr<BackupStore> store = OpenStore();
     Json summaries = Json::array();
@@ -130,6 +141,7 @@ class LibraryBackupCommand : LibraryCommand {
 
   BackupOptions options_;
   bool is_listing_ = false;
+  bool is_pruning_only_ = false;
   size_t kept_count_ = 0;
 };
 

@@ -308,6 +308,20 @@ def test_backup_of_a_partly_restored_cluster_is_refused(
     assert restored.run_json("backup", location, "--drop-missing")["title_count"] == 1
 
 
+def test_pruning_frees_space_without_a_backup(original: LocalCluster, make_film: MakeFilm, tmp_path: Path) -> None:
+    location = tmp_path / "backup"
+    original.run("backup", location)
+    original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
+    original.run("backup", location)
+    original.down()
+    title_file = find_title_file(location, "film")
+    title_file.rename(tmp_path / "moved")
+    assert "is missing" in run_refused(original, "backup", location, "--keep", 1, "--prune-only")
+    (tmp_path / "moved").rename(title_file)
+    assert original.run_json("backup", location, "--keep", 1, "--prune-only")["deleted_bytes"] > 1e6
+    assert list(location.glob("titles/*")) == [title_file] and len(list(location.glob("snapshots/*"))) == 1
+
+
 def write_s3_config(path: Path, minio: MinioServer, port: int) -> Path:
     path.write_text(
         f'endpoint = "http://127.0.0.1:{port}"\naccess_key_id = "{minio.access_key_id}"\n'
