@@ -61,6 +61,9 @@ Of the 5,649 that played, none stalled; starts took 0.47 s and 905 seeks 0.36 s 
 My one run at 125 groups, with `--sampled-share 0.003 --early-s 3` and before feeds could grow, was ended after 260 of its 330 s. All 259,754 viewers until then were admitted at their first request,
 3,136 onto partial copies, in 26 groups. The stalls are counted only at the end, so that run says nothing about them.
 
+A complete run with the same options, at `8551ea2f`, took 38 minutes of one core. **All 300,000 viewers were admitted at their first request,** 4,814 of them onto partial copies, in 30 groups. 6,434 of them played, with 1,727 seeks, and none stalled or got a wrong unit.
+Starts took 0.43 s and seeks 0.38 s at p99. The others only held reservations, so the run shows nothing about full links.
+
 ## What remains
 
 - A full source has no feed to give. Moving some of its streams of other titles would free one.
