@@ -17,4 +17,4 @@ last listing and its snapshot. That needs a title that was replaced or deleted d
 
 **Tests.** `tests/integration/backup/test_library_backup.py`: `*abandoned_group`, `*partly_restored*`, `*live_cluster*`, `*failed_or_empty*`, `*pruning*` and `*concurrent*`.
 
-**No fault was found** with a node's kill, a drain and a deletion during a backup, a drain during a restore, 13 odd title names, or a relay that resets connections at random.
+**No fault was found** with a node's kill, a drain and a deletion during a backup, a drain during a restore, 13 odd title names, or a relay that resets connections at random. Nor with reordered, added or swapped disks, the loss of two machines in turn, or a rolling restart with Ctrl-C and a dying node, each with two viewers.
