@@ -1,1 +1,1 @@
-stripecast_add_library(storage DEPENDS stripecast_node_membership TEST_DEPENDS stripecast_simulation)
+stripecast_add_library(storage DEPENDS stripecast_node_membership stripecast_node_scheduling TEST_DEPENDS stripecast_simulation)
