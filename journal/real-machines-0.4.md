@@ -115,8 +115,37 @@ slower processors all contribute, and the run does not separate them. A rerun wi
 
 What it shows about the product: admission counts a node's own CPU time and its waits, but admitted up to a load at which a few seconds of stolen cores cascade. It would need a margin for nodes that share a machine with kernel or tunnel work.
 
+### 7 and 8. The peak again, with more viewer machines: both failed
+
+Build `1675f8b2`, with every feature of the release but ingest jobs. The faults were those of run 2, ten seconds later in run 7. This pool was slower: the median link sent 2.45 Gbit/s, and ingest took 137 and 155 s instead of 107. The 5 slowest of 55 node
+machines, 1 gateway and 5 viewer machines were discarded. Every holder of run 7 had sent at least 1.84 Gbit/s, and one of run 8 had sent 1.79.
+
+**Two mistakes of mine spoiled part of the evidence.** Run 7 left 130 s for the read-back, which did not finish, so it says nothing about lost titles. Run 8 left too little time for the ingest, so 25 of its 53 viewer machines were ready up to 21 s late and gave up. I also
+fetched its results before three nodes had written theirs. The budget allowed no third run, so **7+1 has no run at full load with this build.**
+
+| | Run 7, 10+2 | Run 8, 7+1, half of the viewers |
+|---|---|---|
+| Viewer machines | 58 | 28 |
+| **Stalled viewers** | **133** | **442** |
+| Wrong units, of those played; wrong positions | 0 of 1.23 million; 0 | 0 of 0.70 million; 0 |
+| Mean viewers; `top_quality_share` | 11,319; 0.812 | 6,376; 0.999 |
+| Start: median, p99 (s) | 0.39, 2.5 | 0.38, 5.7 |
+| Seek: median, p99 (s) | 0.05, 0.74 | 0.05, 1.2 |
+
+| Run | Viewers | Evidence |
+|---|---|---|
+| 7 | 83 | On one viewer machine that lost 2.7 of its 5 cores throughout |
+| 7 | 21 | Loaders, from 84 to 85 s. While one node was paused, two more of its group lost 3 cores each and sent under half of their load. Those are three faults |
+| 7 | About 25 | Players without the loader, scattered over the run. One gateway lost 3 of 7 cores throughout, and had 160 of the 223 idle timeouts. The stalls were not traced to it one by one |
+| 7 | 3 | Loaders at 232 s. Not examined |
+| 8 | 213 | On one viewer machine, which lost 3.1 cores from 138 to 156 s |
+| 8 | Most of the rest | In the same period, in one group. One node lost 3.1 cores and sent 371 Mbit/s instead of 650, and a second, whose results are missing, answered with errors |
+
+**Wrong guess:** that 60 viewer machines would remove their share of the stalls. They reduced it from 733 to 83, but half of the load stalled more viewers than the whole. What decides a run is which machines the hypervisor starves at the same time, and not the load.
+Admission still takes 0.22 to 0.25 s at the median. Rebuilding spares still answer loaders with errors, about 3,500 times each.
+
 ### What the next run needs
 
-- About 60 viewer machines, so that each needs at most 850 Mbit/s. Every one that failed still received over 800.
-- The data path and the loader of the later commits. The spare's 503s were attributed to the loader and fixed there, which no run has confirmed.
+- Machines with dedicated cores. Five runs of the peak on shared ones cannot tell the product's stalls from the hypervisor's.
 - The cause of the admission's 0.2 s. Cutting its messages by two thirds changed nothing here, so it waits and does not compute. Its two sequential syncs and the spacing of starts are the candidates.
+- 240 s for the ingest, and as much for the read-back.
