@@ -62,3 +62,8 @@ covered by the revocations of accounts and URLs, which are times. Only a revocat
 
 A model-run test of the runbook recovered a title whose renditions were split between the abandoned group and another (either way), a replaced one, one that had been deleted and saved again under playback,
 and a title of the only group after a loss of etcd.
+
+## Second reading for 0.4.0
+
+Another model-run reviewer agrees with both parts. **Telling a totally isolated group from a destroyed one is impossible,** and the command acts only on the operator's `--accept-data-loss`.
+**Recovering the positions is only not built:** they remain on the orphaned nodes, as the titles do. Meanwhile a resume that needs one gets an error, not a wrong position.

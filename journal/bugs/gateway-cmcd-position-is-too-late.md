@@ -15,3 +15,8 @@ Storing no position until the next seek would instead have frozen that of every 
 **A seek back inside the buffer: open.** The player sends no request, so no server can know. A player that needs an exact position must report it.
 
 Tests: `tests/browser/test_cmcd.py`, `test_cmcd_position_excludes_prefetched_segments`.
+
+## Second reading for 0.4.0
+
+A model-run reviewer who had not written the argument accepts it: **a right position is impossible.** A pause, and a pause with a seek back inside the buffer, send the same requests. CMCD does not state how much played media
+the player keeps, so the only position that is never too late is the start of all that it has fetched, which is useless to everyone who has not sought back. Storing none would remove the feature. The manual states the exception.

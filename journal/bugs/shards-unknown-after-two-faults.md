@@ -65,3 +65,13 @@ Once both are available, a move of the shards from the two to the same two copie
 
 **Left.** If etcd also loses the mark, by a wipe or a restored snapshot, before the groups have been available together, the original argument applies to all servers: `TwoGroupOutageTest.ExpectedFailure*`.
 A mark of the opposite sense ("complete") would detect a wipe but no snapshot, and would fail keyed starts after every wipe beside a lost group.
+
+## Second reading of what is left, for 0.4.0
+
+A model-run reviewer who had written none of the above read the argument, `ShardWitness` and `TwoGroupOutageTest`.
+
+| Case | Verdict |
+|---|---|
+| The key, after etcd is restored from before the mark, and the head-ends have restarted | **Impossible.** The returned group, etcd and the head-ends equal those of a history in which the key is new and the other group has just failed. Refusing the key there would break the promise of isolation after a single fault |
+| The key, after etcd is wiped, as in the expected-failure test | **Only not built.** A wipe is visible, and the mark of the opposite sense would answer `unavailable`. Its cost is keyed starts while a group is down after a wipe. The chosen design already refuses them while a group and etcd are both down, so no promise rules that out |
+| The revocation | **Impossible,** since every copy is destroyed |

@@ -120,3 +120,16 @@ and about 150 messages to each start (journal/start-cost.md) against snapshots t
 
 **It does not cover the revert of one group** of five or more while etcd, a spare or another group runs on. Those can witness a log's version as its peers do, as "Not built" concedes. Its
 costs are those of a witness that a catch-up must wait for. One that is asked with a short timeout needs no change of the stamp, and fails only if it is down too. That part of the known issue can be fixed.
+
+## Second reading for 0.4.0
+
+A model-run reviewer who had written none of the above read the arguments and their tests, and asked whether a right answer is impossible or only not built. An explicit error counts as right, unless a promise forbids it.
+
+| Case | Verdict |
+|---|---|
+| Every running server is reverted, etcd included, beside a dead node | **Impossible.** Runs A and B leave the same state. `unavailable` would be right in B, but would break the resume after a loss of power with one dead node |
+| A group of three or four is reverted to the start of an outage of its owner, and nothing outside the group was reachable during the seek | **Impossible,** for the same reason: that seek must succeed without a witness |
+| One group is reverted while etcd with a head-end, a spare or another group ran on and could be reached | **Only not built,** for a group of five or more. Any of them could keep the logs' versions, and turn the old position into an error. That includes the 30 s that a playing stream loses in a larger cluster: a shard's copy does not prove a revert, but a log's version would. `DurableHintTest` has only groups of three and four, so it does not show this case |
+| Three nodes of eight are reverted by under 0.2 s, and a fourth is dead | **Only not built.** The disks are indistinguishable only because the seek is acknowledged before its announcement. The opposite order was rejected for its cost, not for a promise |
+
+So the first known issue is unavoidable only in part, and the one with 0.2 s is avoidable. Both need several volumes to be reverted beside a dead node.

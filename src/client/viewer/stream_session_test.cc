@@ -5,6 +5,7 @@
 #include <list>
 
 #include "auth/credentials.h"
+#include "erasure/reconstruction_plan.h"
 #include "protocol/unit_plan.h"
 #include "rpc/channel.h"
 #include "tests/simulation/runtime/simulated_process.h"
@@ -12,7 +13,7 @@
 namespace stripecast {
 namespace {
 
-constexpr StripeMap kMap{.scheme = ErasureScheme(4), .seed = 1, .unit_count = 20};
+constexpr UnitIndex kUnitCount = 20;
 constexpr size_t kUnitLength = 100'000;
 
 // Accepts subscriptions and answers probes, but sends units only when the test says so. All units are zeros.
@@ -38,7 +39,7 @@ struct FakeNode final : Channel::Handler {
     if (message.is_probe()) *reply.mutable_notice() = notice;
     if (message.has_subscribe()) {
       Timeline timeline;
-      while (timeline.unit_count() < kMap.unit_count) timeline.AddUnit(2s, /*starts_on_keyframe=*/true);
+      while (timeline.unit_count() < kUnitCount) timeline.AddUnit(2s, /*starts_on_keyframe=*/true);
       timeline.ToProto(*reply.mutable_subscribed()->mutable_timeline());
     }
     if (!is_silent && reply.body_case() != proto::NodeMessage::BODY_NOT_SET) channel->Send(reply);
@@ -78,8 +79,9 @@ struct FakeNode final : Channel::Handler {
 
 class StreamSessionTest : public testing::Test, private StreamObserver {
  protected:
-  StreamSessionTest() {
-    for (SlotIndex slot = 0; slot < kMap.scheme.group_size(); ++slot)
+  explicit StreamSessionTest(ErasureScheme scheme = ErasureScheme(4))
+      : map_{.scheme = scheme, .seed = 1, .unit_count = kUnitCount} {
+    for (SlotIndex slot = 0; slot < map_.scheme.group_size(); ++slot)
       nodes_.emplace_back(node_process_.runtime(), fmt::format("nodes:{}", slot + 1));
     OpenSession(/*connect_delay=*/0s, {});
   }
@@ -87,11 +89,12 @@ class StreamSessionTest : public testing::Test, private StreamObserver {
   void OpenSession(Duration connect_delay, const SessionOptions& options) {
     proto::Ticket ticket;
     ticket.set_replica_id(1);
-    ticket.set_seed(kMap.seed);
+    ticket.set_seed(map_.seed);
     ticket.set_connect_delay_ms(connect_delay / 1ms);
     const KeyRing keys{"test", 1, {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
     StreamGrant grant{.ticket = SignTicket(keys, ticket)};
-    for (SlotIndex slot = 0; slot < kMap.scheme.group_size(); ++slot)
+    grant.group.set_parity_count(map_.scheme.parity_count());
+    for (SlotIndex slot = 0; slot < map_.scheme.group_size(); ++slot)
       grant.group.add_slots()->set_viewer_address(fmt::format("nodes:{}", slot + 1));
     session_ = StreamSession::Open(viewer_process_.runtime(), grant, {}, options, *this);
     world_.RunFor(100ms);
@@ -108,7 +111,7 @@ class StreamSessionTest : public testing::Test, private StreamObserver {
     session_->SetPlayback(0s, PlaybackState::kPlaying);
   }
 
-  FakeNode& GetStoringNode(UnitIndex unit) { return *std::next(nodes_.begin(), kMap.GetSlot(PieceId::ForUnit(unit))); }
+  FakeNode& GetStoringNode(UnitIndex unit) { return *std::next(nodes_.begin(), map_.GetSlot(PieceId::ForUnit(unit))); }
 
   // Returns the node that has a request for a reconstruction of unit 1, if any.
   FakeNode* FindReconstructingNode() {
@@ -126,6 +129,7 @@ class StreamSessionTest : public testing::Test, private StreamObserver {
   }
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
 
+  const StripeMap map_;
   SimulatedWorld world_{1};
   SimulatedProcess node_process_{world_, "nodes"};
   SimulatedProcess viewer_process_{world_, "viewer"};
@@ -221,6 +225,30 @@ TEST_F(StreamSessionTest, ReconnectsWithBackoff) {
   }
   world_.RunFor(30s);
   for (const FakeNode& node : nodes_) EXPECT_NEAR(node.connection_count, 23, 7);
+}
+
+class DualParityStreamSessionTest : public StreamSessionTest {
+ protected:
+  DualParityStreamSessionTest() : StreamSessionTest(ErasureScheme(9, 2)) {}
+};
+
+TEST_F(DualParityStreamSessionTest, BypassesASilentAlternateSenderAfterTheStoringSlotHasFailedTheUnit) {
+  StartPlayback();
+  const SlotIndex first_slot = ChooseAlternateSender(map_, 1, /*avoided_slots=*/0);
+  const SlotIndex second_slot = ChooseAlternateSender(map_, 1, GetSlotBit(first_slot));
+  FakeNode& first_alternate = *std::next(nodes_.begin(), first_slot);
+  const FakeNode& second_alternate = *std::next(nodes_.begin(), second_slot);
+  first_alternate.is_silent = true;
+  GetStoringNode(1).SendFailure(1);
+  ASSERT_TRUE(world_.RunUntil([&] { return first_alternate.schedule.requests_size() == 2; }, 1s));
+
+  const proto::UnitRequest hedge = first_alternate.schedule.requests(1);
+  ASSERT_TRUE(hedge.is_reconstructed());
+  EXPECT_EQ(hedge.avoided_slots(), GetSlotBit(first_slot));
+  world_.RunFor(10ms);
+  second_alternate.SendSlice(1, 0, kUnitLength);
+  world_.RunFor(50ms);
+  EXPECT_EQ(received_count_, 2);
 }
 
 }  // namespace

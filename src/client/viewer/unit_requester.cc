@@ -40,8 +40,12 @@ UnitPlan UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const 
 }
 
 UnitPlan UnitRequester::PlanHedge(UnitIndex unit, const UnitPlan& original) const {
+  // A storing slot that has failed the unit without being suspected, as in a partial partition, would fail it again.
+  const auto retry = retries_.find(unit);
+  const bool has_storing_slot_failed = retry != retries_.end() && retry->second.prefers_reconstruction;
   if (original.is_reconstructed &&
-      HasSlot(session_.links.GetFaultySlots(), session_.state.planner().GetStoringSlot(unit))) {
+      (has_storing_slot_failed ||
+       HasSlot(session_.links.GetFaultySlots(), session_.state.planner().GetStoringSlot(unit)))) {
     if (const std::optional<UnitPlan> bypass = PlanBypass(unit, original)) return *bypass;
   }
   return PlanSuffix(unit, !original.is_reconstructed);
