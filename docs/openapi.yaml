@@ -994,6 +994,9 @@ paths:
       summary: Publish an ingest after every slot has synced it
       description: Fails with `failed_precondition` if the ingest has expired or a slot has changed its node.
       security: [{ingest: []}]
+      parameters:
+        - {name: job_id, in: query, description: "Fails with 403 if this job is cancelled or lacks the lease `lease_id`.", schema: {type: string}}
+        - {name: lease_id, in: query, description: Required with `job_id`., schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PublishIngestRequest"}}}

@@ -20,8 +20,8 @@ for the limit of 1,000, and each head-end runs them one at a time, since a burst
 
 The worker chooses the lease's id. A repeated claim, whose first response was lost, then returns the same job. A lease
 can be renewed after its expiry until another worker claims the job, so an outage of the head-ends need not end an
-encode. Leases compare the head-ends' wall clocks; an error there costs an attempt. The lease does not fence the
-publication: a worker that is only cut off from renewals can still publish its job's sources.
+encode. Leases compare the head-ends' wall clocks; an error there costs an attempt. The lease
+[fences the publication](bugs/jobs-leases-and-webhooks.md).
 
 ## How a worker ingests
 

@@ -12,7 +12,8 @@
 The listing filters before it takes a page. Otherwise `next_after` would name a closed title.
 
 **Not fixed.** The window of a name that is not saved is only in etcd, since it has no replica whose markers could hold it. If etcd is lost before the ingest,
-the title is published without it. A fix needs a new kind of `StampEntry`, which the title's first markers would retire.
+the title is published without it. A fix needs a new kind of `StampEntry`, which the title's first markers would retire. Reusing `PREPARATION_REQUEST` with a name was rejected: it has a
+field for only one bound, and nothing would retire these entries, so each embargo would enlarge every node's stamp.
 
 **No fault found.** Playlists, previews and chapters were refused at once. Windows held through a replacement, a conversion, a drain, a deletion,
 a wipe of etcd and an old snapshot; height limits through restarts, resumes and replacements. Known play times of 8 to 60 s matched within 1 s through the

@@ -7,8 +7,8 @@ namespace {
 
 class TitleClientImpl final : public TitleClient {
  public:
-  TitleClientImpl(Runtime runtime, HeadendClient& headends, std::string token)
-      : catalog_(headends),
+  TitleClientImpl(Runtime runtime, HeadendClient& headends, std::string token, std::string publish_query)
+      : catalog_(headends, std::move(publish_query)),
         nodes_(RpcClient::Create(runtime, [token = std::move(token)] { return token; })),
         context_{runtime.loop, headends, catalog_, *nodes_} {}
 
@@ -62,8 +62,9 @@ class TitleClientImpl final : public TitleClient {
 
 }  // namespace
 
-std::unique_ptr<TitleClient> TitleClient::Create(Runtime runtime, HeadendClient& headends, std::string token) {
-  return std::make_unique<TitleClientImpl>(runtime, headends, std::move(token));
+std::unique_ptr<TitleClient> TitleClient::Create(Runtime runtime, HeadendClient& headends, std::string token,
+                                                 std::string publish_query) {
+  return std::make_unique<TitleClientImpl>(runtime, headends, std::move(token), std::move(publish_query));
 }
 
 }  // namespace stripecast

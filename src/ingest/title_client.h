@@ -120,8 +120,10 @@ struct VerifyResult {
 // MiB at most. Destruction cancels them.
 class TitleClient {
  public:
-  // `headends` must outlive the client. `token` is presented to the nodes and needs the ingest role.
-  static std::unique_ptr<TitleClient> Create(Runtime runtime, HeadendClient& headends, std::string token);
+  // `headends` must outlive the client. `token` is presented to the nodes and needs the ingest role. See CatalogApi for
+  // `publish_query`.
+  static std::unique_ptr<TitleClient> Create(Runtime runtime, HeadendClient& headends, std::string token,
+                                             std::string publish_query = "");
   virtual ~TitleClient() = default;
 
   // Succeeds only when the title is durable on every slot and published. After a failure of the cluster it starts

@@ -56,8 +56,10 @@ def test_shows_a_dead_node_its_replacement_and_a_dead_headend(start_cluster: Sta
     name = cluster.kill_node(1, 2)["name"]
     wait_for_text(browser, "#banner.critical", f"{name} is down")
     wait_for_text(browser, ".group:first-child .slot.critical", name)
+    wait_for_text(browser, "#banner", "stripecast nodes replace")
     cluster.run("nodes", "replace", name)
     wait_for_text(browser, "#events", f"replaces {name}")
+    wait_for_text(browser, "#banner", "stripecast nodes retire")
     wait_for_text(browser, "#banner.warning", "without a free spare")
     cluster.run("nodes", "maintenance", cluster.get_node(0, 1)["name"])
     name = cluster.kill_node(0, 1)["name"]

@@ -126,8 +126,8 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
     });
   const findGroups = (matches: (group: GroupStatus) => boolean): string[] =>
     status.groups.filter(matches).map((group) => `group ${group.group}`);
-  const findNodes = (state: string, severity: Severity): string[] =>
-    status.nodes
+  const findNodes = (state: string, severity: Severity, nodes = status.nodes): string[] =>
+    nodes
       .filter((node) => node.state === state && getNodeSeverity(node) === severity && !downMachines.has(node.machine))
       .map((node) => describeNode(node) + (node.maintenance_remaining_s === null ? "" : " (in maintenance)"));
 
@@ -147,9 +147,17 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
   addProblem("critical", downHeadends, "down");
   const downGateways = status.gateways.filter((gateway) => gateway.state === "down").map((gateway) => gateway.name);
   addProblem(downGateways.length === status.gateways.length ? "critical" : "warning", downGateways, "down");
+  const holders = status.nodes.filter((node) => node.slot !== null);
+  const otherNodes = status.nodes.filter((node) => node.slot === null);
   for (const severity of ["critical", "warning"] as const) {
     addProblem(severity, findMachines(severity), "down", "check its power and network, and start it");
-    addProblem(severity, findNodes("down", severity), "down", "start the node, or run `stripecast nodes replace`");
+    for (const [nodes, command] of [
+      [holders, "replace"],
+      [otherNodes, "retire"],
+    ] as const) {
+      const remedy = `start the node, or run \`stripecast nodes ${command}\``;
+      addProblem(severity, findNodes("down", severity, nodes), "down", remedy);
+    }
     addProblem(severity, findNodes("suspected", severity), "unresponsive", "check the node's log, disk and link");
     addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk", "replace the disk");
     addProblem(

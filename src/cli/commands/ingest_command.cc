@@ -147,6 +147,7 @@ class IngestCommand {
     // Hidden: only IngestProcess passes these.
     CLI::Option* worker = app.add_option("--worker-pid", worker_process_id_)->group("");
     app.add_option("--allowed-host", allowed_hosts_)->allow_extra_args(false)->needs(worker)->group("");
+    app.add_option("--publish-query", publish_query_)->needs(worker)->group("");
   }
 
   void Run(CommandContext& context) {
@@ -192,7 +193,8 @@ class IngestCommand {
       PrintLine(fmt::format("Restored {} revocation{} that the cluster lacked", revocation_count,
                             revocation_count == 1 ? "" : "s"));
     }
-    const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
+    const auto client =
+        TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken(), publish_query_);
     std::optional<TitleEncoder> encoder;
     if (is_encoding_) {
       encoder.emplace(session, profile, is_replacing_);
@@ -343,6 +345,7 @@ class IngestCommand {
   bool is_json_ = false;
   pid_t worker_process_id_ = 0;
   std::vector<std::string> allowed_hosts_;
+  std::string publish_query_;
 
   IngestPlan plan_;
   std::map<size_t, Result<IngestResult>> finished_;  // By index in plan_.titles; not yet reported.

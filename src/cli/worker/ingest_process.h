@@ -14,7 +14,8 @@ namespace stripecast {
 class IngestProcess {
  public:
   // `request` is that of POST /v1/job-leases. The child has no credential of the cluster but `token`.
-  IngestProcess(const WorkerConfig& config, const Json& request, const std::string& token);
+  IngestProcess(const WorkerConfig& config, const Json& request, const std::string& token, const std::string& job_id,
+                uint64_t lease_id);
 
   // Reads the child's progress. Returns nullopt while it runs.
   std::optional<AttemptResult> PollResult();

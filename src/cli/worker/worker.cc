@@ -62,7 +62,7 @@ class Worker {
   // The ingest continues while no head-end answers: its lease can be renewed until another worker claims the job.
   AttemptResult RunIngest(const Json& request) {
     if (const std::string url = request.at("webhook_url"); !url.empty()) CheckWebhook(config_, url);
-    IngestProcess& ingest = ingest_.emplace(config_, request, session_.GetToken());
+    IngestProcess& ingest = ingest_.emplace(config_, request, session_.GetToken(), job_id_, lease_id_);
     while (true) {
       if (std::optional<AttemptResult> result = ingest.PollResult()) return *result;
       const Result<Json> job =

@@ -62,7 +62,8 @@ void CatalogApi::PublishIngest(const proto::IngestGrant& grant, const proto::Pub
                                Completion<proto::TitleInfo> done) {
   Json body = ConvertMessageToJson(request);
   if (request.superseded_version() == 0) body.erase("superseded_version");
-  CallApi(client_, {"POST", GetIngestPath(grant) + "/publish", std::move(body), kPublishTimeout}, std::move(done));
+  CallApi(client_, {"POST", GetIngestPath(grant) + "/publish" + publish_query_, std::move(body), kPublishTimeout},
+          std::move(done));
 }
 
 void CatalogApi::AbortIngest(const proto::IngestGrant& grant, Completion<> done) {

@@ -15,10 +15,13 @@ class HeadendClient;
 // How often the writer of an ingest calls RenewIngest. An ingest that misses several renewals is aborted.
 constexpr Duration kIngestRenewalInterval = 10s;
 
-// The catalog's HTTP API. It has no state, so a temporary object may start a call. Every call is safe to repeat.
+// The catalog's HTTP API. Calls use none of its state after their start, so a temporary object may start a call. Every
+// call is safe to repeat.
 class CatalogApi {
  public:
-  explicit CatalogApi(HeadendClient& client) : client_(client) {}
+  // `publish_query` is empty, or the query with which PublishIngest names the lease of an ingest job.
+  explicit CatalogApi(HeadendClient& client, std::string publish_query = "")
+      : client_(client), publish_query_(std::move(publish_query)) {}
 
   // Chooses a group for a title. Fails with kAlreadyExists if the name exists, unless `replace` is set or
   // `source_sha256s` match. If they match and the title is damaged, the ingest proceeds and repairs it. Waits up to
@@ -64,6 +67,7 @@ class CatalogApi {
 
  private:
   HeadendClient& client_;
+  std::string publish_query_;
 };
 
 }  // namespace stripecast

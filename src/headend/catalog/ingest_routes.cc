@@ -11,6 +11,7 @@
 #include "headend/catalog/title_copy.h"
 #include "headend/catalog/track_edits.h"
 #include "headend/cluster/command_order.h"
+#include "headend/jobs/job_store.h"
 #include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
@@ -91,8 +92,9 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
   AddRoute("POST", {"/ingests", ListFieldNames(proto::BeginIngestRequest())}, Role::kIngest,
            std::bind_front(&IngestRoutes::HandleBegin, this));
   AddRoute("POST", "/ingests/{ingest_id}/renew", Role::kIngest, HandleRenew);
-  AddRoute("POST", {"/ingests/{ingest_id}/publish", ListFieldNames(proto::PublishIngestRequest())}, Role::kIngest,
-           std::bind_front(&IngestRoutes::HandlePublish, this));
+  AddRoute("POST",
+           {"/ingests/{ingest_id}/publish", ListFieldNames(proto::PublishIngestRequest()), {"job_id", "lease_id"}},
+           Role::kIngest, std::bind_front(&IngestRoutes::HandlePublish, this));
   AddRoute("POST", {"/ingests/{ingest_id}/replicas", ListFieldNames(proto::AddIngestReplicasRequest())}, Role::kIngest,
            std::bind_front(&IngestRoutes::HandleAddReplicas, this));
   AddRoute("POST", {"/track-removals", ListFieldNames(proto::RemoveTracksRequest())}, Role::kIngest,
@@ -112,28 +114,62 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
       endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish") || endpoint.pattern == "/track-removals";
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
-    const auto name = std::make_shared<std::string>(call.GetParameter("name"));
-    if (const auto valid = ValidateTitleName(*name); !valid) return call.Fail(ForwardError(valid));
-    // A call that names a version or an ingest may be a repetition, for a title that has been deleted since.
-    const bool is_repeatable = !call.GetParameter("version").empty() || !call.GetParameter("ingest_id").empty();
-    const auto response = std::make_shared<Json>();
-    const auto edit = [this, handler, call, name, response](Draft& draft) -> Result<> {
-      *name = draft.title.name();
-      Result<Json> result = handler(call, draft);
-      if (!result) return ForwardError(result);
-      *response = std::move(*result);
-      return {};
-    };
-    context_.store.UpdateNamedTitle(
-        *name, is_repeatable, edit, [this, name, call, response, changes_version](const Result<>& result) {
-          if (!result) return call.Fail(ForwardError(result));
-          // The answer that the title exists acknowledges an ingest too.
-          if (changes_version || response->value("existing_title", Json()).is_object()) {
-            return replications_.AddTask(ReplicateChange(*name, call, std::move(*response)));
-          }
-          call.Reply(std::move(*response));
-        });
+    if (!call.GetParameter("job_id").empty()) return job_publications_.AddTask(PublishForJob(call));
+    EditTitle(call, handler, changes_version);
   });
+}
+
+Task<> IngestRoutes::PublishForJob(ApiCall call) {
+  uint64_t lease_id = 0;
+  if (!absl::SimpleAtoi(call.GetParameter("lease_id"), &lease_id)) {
+    call.Fail(MakeError(ErrorCode::kInvalidArgument, "the parameter \"lease_id\" must be a positive integer"));
+    co_return {};
+  }
+  const auto get_unix_s = [this] { return context_.loop.GetWallTime().time_since_epoch() / 1s; };
+  const JobStore::JobEdit authorize = [&](Job& job) { return AuthorizePublication(job, lease_id, get_unix_s()); };
+  JobStore jobs(context_.headend.store);
+  const std::string job_id = call.GetParameter("job_id");
+  const auto job = co_await jobs.UpdateJob(job_id, authorize, get_unix_s());
+  if (!job) {
+    const ErrorCode code = job.error().code == ErrorCode::kNotFound ? ErrorCode::kPermissionDenied : job.error().code;
+    call.Fail(MakeError(code, "cannot publish: {}", job.error().message));
+    co_return {};
+  }
+  // The edit runs again if the catalog changes before its commit, so it cannot follow a change after the lease's end.
+  const Handler publish = [this, get_unix_s, end_unix_s = job->claimable_unix_s](const ApiCall& request,
+                                                                                 Draft& draft) -> Result<Json> {
+    // A worker releases its lease early only after the exit of its ingest.
+    if (const auto awaited = CheckClientWaits(request); !awaited) return ForwardError(awaited);
+    if (get_unix_s() >= end_unix_s)
+      return MakeError(ErrorCode::kUnavailable, "the job's lease may have ended during the publication; retry");
+    return HandlePublish(request, draft);
+  };
+  EditTitle(call, publish, /*changes_version=*/true);
+  co_return {};
+}
+
+void IngestRoutes::EditTitle(const ApiCall& call, const Handler& handler, bool changes_version) {
+  const auto name = std::make_shared<std::string>(call.GetParameter("name"));
+  if (const auto valid = ValidateTitleName(*name); !valid) return call.Fail(ForwardError(valid));
+  // A call that names a version or an ingest may be a repetition, for a title that has been deleted since.
+  const bool is_repeatable = !call.GetParameter("version").empty() || !call.GetParameter("ingest_id").empty();
+  const auto response = std::make_shared<Json>();
+  const auto edit = [this, handler, call, name, response](Draft& draft) -> Result<> {
+    *name = draft.title.name();
+    Result<Json> result = handler(call, draft);
+    if (!result) return ForwardError(result);
+    *response = std::move(*result);
+    return {};
+  };
+  context_.store.UpdateNamedTitle(*name, is_repeatable, edit,
+                                  [this, name, call, response, changes_version](const Result<>& result) {
+                                    if (!result) return call.Fail(ForwardError(result));
+                                    // The answer that the title exists acknowledges an ingest too.
+                                    if (changes_version || response->value("existing_title", Json()).is_object()) {
+                                      return replications_.AddTask(ReplicateChange(*name, call, std::move(*response)));
+                                    }
+                                    call.Reply(std::move(*response));
+                                  });
 }
 
 Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json response) {

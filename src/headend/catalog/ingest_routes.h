@@ -15,6 +15,9 @@ class IngestRoutes {
 
   // Adds a route under /v1/titles/{name} whose handler runs as a catalog edit.
   void AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler);
+  void EditTitle(const ApiCall& call, const Handler& handler, bool changes_version);
+  // Publishes only while the job that `call` names has the lease that it names.
+  Task<> PublishForJob(ApiCall call);
   // Answers `call` with `response` once a committed publication or deletion would survive the loss of etcd, and the
   // other head-ends admit no viewer to an old version.
   Task<> ReplicateChange(const std::string& name, ApiCall call, Json response);
@@ -44,6 +47,7 @@ class IngestRoutes {
   RollbackDetector& detector_;
   MarkerSender& marker_sender_;
   TaskGroup replications_;
+  TaskGroup job_publications_;
 };
 
 }  // namespace stripecast

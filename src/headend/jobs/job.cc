@@ -19,6 +19,9 @@ constexpr size_t kMaxErrorSize = 1000;
 constexpr uint32_t kMaxAttemptCount = 10;
 constexpr uint32_t kMaxWebhookAttemptCount = 10;
 constexpr int64_t kFirstRetryDelaySeconds = 4;
+constexpr int64_t kPublicationLeaseSeconds = 10;
+// A worker does not renew its lease during the 10 s for which it waits for the receiver.
+constexpr uint32_t kMinWebhookLeaseSeconds = 15;
 constexpr std::string_view kS3Prefix = "s3://";
 
 bool IsHttpUrl(const std::string& text) {
@@ -116,9 +119,13 @@ std::optional<size_t> ChooseJob(std::span<const Job> jobs, uint64_t lease_id, in
     if (job.lease_id == lease_id) return index;
     if (!job.HasTask() || (!job.HasEnded() && !earlier_titles.insert(job.request.title).second)) continue;
     std::optional<size_t>& chosen_index = job.HasEnded() ? webhook_index : ingest_index;
-    if (!chosen_index && job.claimable_unix_s <= now_unix_s) chosen_index = index;
+    if (job.claimable_unix_s > now_unix_s) continue;
+    if (!chosen_index || (job.HasEnded() && job.claimable_unix_s < jobs[*chosen_index].claimable_unix_s))
+      chosen_index = index;
   }
-  return webhook_index ? webhook_index : ingest_index;
+  if (!webhook_index || !ingest_index) return webhook_index ? webhook_index : ingest_index;
+  // Each attempt at a silent receiver occupies a worker for its timeout, so retries must not precede all ingests.
+  return jobs[*webhook_index].claimable_unix_s < jobs[*ingest_index].created_unix_s ? webhook_index : ingest_index;
 }
 
 void ClaimJob(Job& job, uint64_t lease_id, uint32_t lease_s, int64_t now_unix_s) {
@@ -126,9 +133,17 @@ void ClaimJob(Job& job, uint64_t lease_id, uint32_t lease_s, int64_t now_unix_s)
   if (job.lease_id != 0)
     return EndAttempt(job, AttemptOutcome::kFailedTemporarily, "the worker's lease has expired", now_unix_s);
   job.lease_id = lease_id;
-  job.claimable_unix_s = now_unix_s + lease_s;
+  job.claimable_unix_s = now_unix_s + (job.HasEnded() ? std::max(lease_s, kMinWebhookLeaseSeconds) : lease_s);
   ++(job.HasEnded() ? job.webhook_attempt_count : job.attempt_count);
   if (!job.HasEnded()) job.state = JobState::kRunning;
+}
+
+Result<> AuthorizePublication(Job& job, uint64_t lease_id, int64_t now_unix_s) {
+  if (job.is_cancel_requested) return MakeError(ErrorCode::kPermissionDenied, "job {} is cancelled", job.job_id);
+  if (job.state != JobState::kRunning || job.lease_id != lease_id)
+    return MakeError(ErrorCode::kPermissionDenied, "the lease {} of job {} has ended", lease_id, job.job_id);
+  job.claimable_unix_s = std::max(job.claimable_unix_s, now_unix_s + kPublicationLeaseSeconds);
+  return {};
 }
 
 void EndAttempt(Job& job, AttemptOutcome outcome, const std::string& error, int64_t now_unix_s) {

@@ -76,13 +76,17 @@ Result<AttemptOutcome> ParseAttemptOutcome(std::string_view text);
 // Returns the job as the API and the webhook show it. Its URLs have neither query nor password.
 Json DescribeJob(const Job& job);
 
-// Returns the index of the job whose task a worker should get: the one that has `lease_id` already, or else a webhook,
-// or else the oldest ingest. The ingests of one title run in order. `jobs` must be sorted by sequence number.
+// Returns the index of the job whose task a worker should get: the one that has `lease_id` already, or else the oldest
+// ingest, unless a webhook has its first attempt or was due before that ingest was queued. The ingests of one title run
+// in order. `jobs` must be sorted by sequence number.
 std::optional<size_t> ChooseJob(std::span<const Job> jobs, uint64_t lease_id, int64_t now_unix_s);
 
 // Starts an attempt at the task of a job that ChooseJob has returned. If another worker's lease has expired, it only
 // records that failure.
 void ClaimJob(Job& job, uint64_t lease_id, uint32_t lease_s, int64_t now_unix_s);
+// Extends the lease, so that no other attempt starts while its holder publishes. Fails with kPermissionDenied if the
+// job is cancelled or has another lease.
+Result<> AuthorizePublication(Job& job, uint64_t lease_id, int64_t now_unix_s);
 // Ends the attempt of the worker that has the lease. kStopped does not count as an attempt.
 void EndAttempt(Job& job, AttemptOutcome outcome, const std::string& error, int64_t now_unix_s);
 // A running job ends when its worker has stopped the ingest, or its lease has expired.

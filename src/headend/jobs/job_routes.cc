@@ -116,7 +116,7 @@ Task<Json> JobRoutes::RenewLease(ApiCall call) {
   const auto progress = call.GetField<double>("progress");
   if (!progress) co_return ForwardError(progress);
   const std::function<void(Job&)> renew_lease = [&](Job& job) {
-    job.claimable_unix_s = GetUnixSeconds() + *lease_s;
+    job.claimable_unix_s = std::max(job.claimable_unix_s, GetUnixSeconds() + *lease_s);
     job.stage = stage->substr(0, kMaxStageSize);
     job.progress = std::clamp(*progress, 0.0, 1.0);
   };

@@ -40,7 +40,8 @@ class JobStoreTest : public testing::Test {
     return GetResult(jobs.ClaimNextJob(lease_id, kLeaseSeconds, now)).value().value_or(Job()).job_id;
   }
 
-  Result<Job> EditJob(const std::string& job_id, const std::function<void(Job&)>& edit = [](Job&) {}) {
+  Result<Job> EditJob(
+      const std::string& job_id, const std::function<void(Job&)>& edit = [](Job&) {}) {
     const auto apply_edit = [&edit](Job& job) {
       edit(job);
       return Result<>();
@@ -106,6 +107,48 @@ TEST_F(JobStoreTest, CancellationWaitsForTheWorker) {
   EXPECT_EQ(ReleaseJob("a", AttemptOutcome::kStopped).state, JobState::kCancelled);
   EXPECT_EQ(ReleaseJob("b", AttemptOutcome::kSucceeded).state, JobState::kSucceeded);
   EXPECT_EQ(ClaimNextJob(3), "");
+}
+
+TEST_F(JobStoreTest, OnlyTheHolderOfTheLeasePublishesAndNotAfterACancellation) {
+  const auto authorize = [this](uint64_t lease_id) {
+    return GetResult(jobs.UpdateJob(
+        "a", [&](Job& job) { return AuthorizePublication(job, lease_id, now); }, now));
+  };
+  ASSERT_TRUE(AddJob("a", "film"));
+  ASSERT_EQ(ClaimNextJob(1), "a");
+  now += kLeaseSeconds;
+  EXPECT_TRUE(authorize(1));
+  EXPECT_EQ(ClaimNextJob(2), "");
+  EXPECT_EQ(EditJob("a").value().lease_id, 1);
+  now += kLeaseSeconds;
+  EXPECT_EQ(ClaimNextJob(2), "");
+  now += 60;
+  ASSERT_EQ(ClaimNextJob(2), "a");
+  EXPECT_FALSE(authorize(1));
+  EXPECT_TRUE(authorize(2));
+  RequestCancellation("a");
+  EXPECT_FALSE(authorize(2));
+}
+
+TEST_F(JobStoreTest, WebhookRetryWaitsForEarlierIngestsOnly) {
+  ASSERT_TRUE(AddJob("a", "film", "https://cms.example.net/") && AddJob("b", "other"));
+  RequestCancellation("a");
+  ASSERT_EQ(ClaimNextJob(1), "a");
+  ReleaseJob("a", AttemptOutcome::kFailedTemporarily);
+  now += 60;
+  ASSERT_TRUE(AddJob("c", "third"));
+  EXPECT_EQ(ClaimNextJob(1), "b");
+  EXPECT_EQ(ClaimNextJob(2), "a");
+  EXPECT_EQ(ClaimNextJob(3), "c");
+}
+
+TEST_F(JobStoreTest, WebhookLeaseOutlastsItsTimeout) {
+  ASSERT_TRUE(AddJob("a", "film", "https://cms.example.net/"));
+  RequestCancellation("a");
+  ASSERT_TRUE(GetResult(jobs.ClaimNextJob(1, /*lease_s=*/3, now)));
+  now += 11;
+  EXPECT_EQ(ClaimNextJob(2), "");
+  EXPECT_EQ(EditJob("a").value().lease_id, 1);
 }
 
 TEST_F(JobStoreTest, WebhookHasTenAttempts) {

@@ -67,6 +67,8 @@ void CheckHostIsAllowed(const std::string& url, const AllowedHosts& allowed_host
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parts(curl_url(), curl_url_cleanup);
   if (const CURLUcode code = curl_url_set(parts.get(), CURLUPART_URL, url.c_str(), 0); code != CURLUE_OK)
     ThrowError("the URL is not valid: {}", curl_url_strerror(code));
+  if (const std::string scheme = GetUrlPart(parts.get(), CURLUPART_SCHEME); scheme != "http" && scheme != "https")
+    ThrowError("a redirect or the S3 endpoint has the scheme {}; expected http or https", scheme);
   const std::string host = GetUrlPart(parts.get(), CURLUPART_HOST);
   const std::string address = host + ":" + GetUrlPart(parts.get(), CURLUPART_PORT, CURLU_DEFAULT_PORT);
   const bool has_default_port = GetUrlPart(parts.get(), CURLUPART_PORT, CURLU_NO_DEFAULT_PORT).empty();

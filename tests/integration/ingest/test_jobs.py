@@ -2,9 +2,13 @@
 
 import hmac
 import json
+import os
 import re
+import select
+import signal
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -94,6 +98,8 @@ def test_bad_source_or_unlisted_host_fails_the_job(cluster: LocalCluster, file_s
         file_server.redirect_url = f"{unlisted.url}/film.mp4"
         file_server.choose_status = lambda path, offset: 302
         assert_failure(refusal)
+        file_server.redirect_url = "file:///missing/film.mp4"
+        assert_failure("scheme file")
         assert requested_paths == [] and unlisted.posts == []
     assert cluster.list_title_names() == []
 
@@ -119,3 +125,22 @@ def test_cancelled_job_publishes_nothing(cluster: LocalCluster, file_server: Fil
     assert wait_for_job(cluster, job_id)["state"] == "cancelled"
     assert json.loads(file_server.posts[-1][1])["state"] == "cancelled"
     assert cluster.list_title_names() == []
+
+
+def test_ingest_of_a_paused_worker_does_not_undo_a_later_change(
+    cluster: LocalCluster, file_server: FileServer, pause: ReadPause, make_film: MakeFilm
+) -> None:
+    job_id = create_job(cluster, "film", f"{file_server.url}/film.mp4", replace=True)
+    assert pause.has_paused.wait(60)
+    worker_pid = cluster.get_status()["workers"][0]["pid"]
+    os.kill(worker_pid, signal.SIGSTOP)
+    try:
+        child_handle = os.pidfd_open(int(Path(f"/proc/{worker_pid}/task/{worker_pid}/children").read_text()))
+        wait_until(lambda: call_job_api(cluster, "POST", f"/{job_id}/cancel")["ended_unix_s"], "the job has ended", 60)
+        cluster.run("ingest", make_film(), "--title", "film")
+        pause.may_continue.set()
+        with open(child_handle) as child:
+            assert select.select([child], [], [], 120)[0], "the job's ingest has not exited"
+    finally:
+        os.kill(worker_pid, signal.SIGCONT)
+    assert cluster.export_title("film") == make_film().read_bytes()
