@@ -40,8 +40,7 @@ class JobStoreTest : public testing::Test {
     return GetResult(jobs.ClaimNextJob(lease_id, kLeaseSeconds, now)).value().value_or(Job()).job_id;
   }
 
-  Result<Job> EditJob(
-      const std::string& job_id, const std::function<void(Job&)>& edit = [](Job&) {}) {
+  Result<Job> EditJob(const std::string& job_id, const std::function<void(Job&)>& edit = [](Job&) {}) {
     const auto apply_edit = [&edit](Job& job) {
       edit(job);
       return Result<>();
@@ -111,8 +110,7 @@ TEST_F(JobStoreTest, CancellationWaitsForTheWorker) {
 
 TEST_F(JobStoreTest, OnlyTheHolderOfTheLeasePublishesAndNotAfterACancellation) {
   const auto authorize = [this](uint64_t lease_id) {
-    return GetResult(jobs.UpdateJob(
-        "a", [&](Job& job) { return AuthorizePublication(job, lease_id, now); }, now));
+    return GetResult(jobs.UpdateJob("a", [&](Job& job) { return AuthorizePublication(job, lease_id, now); }, now));
   };
   ASSERT_TRUE(AddJob("a", "film"));
   ASSERT_EQ(ClaimNextJob(1), "a");
