@@ -13,7 +13,6 @@ nodes of each group are faulty or lose data, except during OUTAGE_FAULTS. It exi
 
 import argparse
 import collections
-import contextlib
 import copy
 import fcntl
 import hashlib
@@ -39,7 +38,11 @@ from pathlib import Path
 from urllib.parse import quote, urljoin, urlsplit
 
 from tests.history.group_outages import GROUP_OUTAGE_FAULTS, check_group_outage, inject_group_outage
+from tests.history.machine_faults import MACHINE_FAULTS, inject_machine_fault, map_machine_nodes, read_node_config
+from tests.history.segment_maps import fetch_segment_map
 from tests.history.stream_limits import ACCOUNT_PREFIX, LimitChecker, LimitedClient
+from tests.history.title_rights import RIGHTS_FILM, RIGHTS_TITLES, RightsClient, check_rights
+from tests.history.viewing_records import check_viewings, read_viewings
 from tests.support.api_calls import count_replicas, fetch_title_names, poll_status
 from tests.support.cdn import EDGE_KINDS, run_edge
 from tests.support.etcd_faults import save_snapshot
@@ -57,6 +60,7 @@ from tests.support.title_transfers import export_sha256
 
 HANG_TIMEOUT_S, FAILOVER_TIMEOUT_S, RECOVERY_TIMEOUT_S = 60, 4, 100
 NODE_FAULTS = "kill_node pause_node isolate_node partition_node wipe_node old_disk replace_node corrupt_node".split()
+TOLERATED_FAULTS = {*NODE_FAULTS, *MACHINE_FAULTS}
 CONTROL_FAULTS = (
     "kill_headend pause_headend isolate_headend cut_headend_from_etcd cut_headend_from_group cut_headend_from_peers "
     "kill_all_headends kill_all_gateways kill_gateway pause_gateway cut_gateway_from_headends "
@@ -108,13 +112,15 @@ class Recorder:
         self.history_file = open(options.output_directory / "history.jsonl", "w", buffering=1)
         self.history_lock, self.topology_lock, self.stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self.nodes = [f"node-{index}" for index in range(options.groups * options.group_size + options.spares)]
+        self.machine_nodes = map_machine_nodes(self.nodes, options.disks_per_machine)
+        self.node_machines = {node: machine for machine, nodes in self.machine_nodes.items() for node in nodes}
         self.headends = [f"headend-{index}" for index in range(options.headends)]
         self.gateways = ["gateway-0", "gateway-1"]
         self.members = [f"etcd-{index}" for index in range(options.metadata_members)]
         self.names = [*self.members, *self.headends, *self.nodes, *self.gateways]
         self.gateway_addresses = [cluster.read_config(name)["listen"] for name in self.gateways]
         self.ports, self.processes = {name: self.read_ports(name) for name in self.names}, {}
-        self.ports["edge"] = [edge_address.rpartition(":")[2]] if edge_address else []
+        self.ports["edge"] = [edge_address.rpartition(":")[2]]
         self.static_titles = [f"static-{index}" for index in range(4)]
         self.mutable_titles = ["a", "b/c", "caf\u00e9", "d e", "f", "g"]
         self.films, self.film_by_sha256 = [], {}
@@ -129,7 +135,9 @@ class Recorder:
     def read_ports(self, name):
         if name in self.members:
             return [self.read_etcd_config(name)["listen-client-urls"].rpartition(":")[2]]
-        return [value.rpartition(":")[2] for key, value in self.cluster.read_config(name).items() if "listen" in key]
+        machine = self.node_machines.get(name)
+        config = read_node_config(self.cluster, machine, name) if machine else self.cluster.read_config(name)
+        return [value.rpartition(":")[2] for key, value in config.items() if "listen" in key]
 
     def record_event(self, operation, start, **fields):
         event = {"operation": operation, "start": start, "end": get_time(), **fields}
@@ -179,8 +187,11 @@ class Recorder:
             payloads = [list_payloads(path.read_bytes()) for path in references]
             box_count = 1 if len(paths) == 1 else 2
             self.payloads.append([list(zip(*[iter(boxes)] * box_count)) for boxes in payloads])
+        for title in RIGHTS_TITLES:
+            arguments = ["ingest", *self.films[RIGHTS_FILM], "--title", title]
+            self.run_recorded("write_title", arguments, title=title, film=RIGHTS_FILM)
         if self.options.groups > 1:
-            for title in (LONG_TITLE, self.static_titles[0]):
+            for title in (LONG_TITLE, self.static_titles[0], RIGHTS_TITLES[0]):
                 self.cluster.run("titles", "prepare", title, "--replicas", 2)
 
     def export_references(self, title, sources):
@@ -426,6 +437,15 @@ class Recorder:
                 return
             LimitedClient(self, generator, f"{ACCOUNT_PREFIX}{index}-{account_number}", get_time).run_session()
 
+    def run_rights_client(self, generator, index):
+        client = RightsClient(self, generator, RIGHTS_TITLES[index], get_time)
+        while not self.stop_event.wait(0.5):
+            client.run_session()
+
+    def run_viewing_reader(self, generator, _):
+        while not self.stop_event.wait(3):
+            read_viewings(self, generator)
+
     def use_grant(self, grant):
         """Connects to the group as the viewer of `grant`. Returns True once all nodes but one have accepted it."""
         slots, accepted_count = grant["group"]["slots"], 0
@@ -573,6 +593,8 @@ class Recorder:
         directory = self.cluster.directory
         for name in names:
             command = [PROGRAM_DIRECTORY / f"stripecast-{name.split('-')[0]}", "--config", f"../config/{name}.toml"]
+            if machine := self.node_machines.get(name):
+                command[2:] = [f"../config/{machine}.toml", "--disk", read_node_config(self.cluster, machine, name)["name"]]
             if name in self.members:
                 command = ["etcd", "--config-file", directory / f"config/{name}.json"]
             with open(directory / f"logs/{name}.log", "a") as log_file:
@@ -690,6 +712,8 @@ class Recorder:
             return self.inject_power_loss(generator)
         if fault in GROUP_OUTAGE_FAULTS:
             return inject_group_outage(self, generator, fault, group_nodes, [*self.static_titles, LONG_TITLE], get_time)
+        if fault in MACHINE_FAULTS:
+            return inject_machine_fault(self, generator, fault, name, duration_s)
         if fault.endswith("_burst"):
             faults = [fault for fault in CONTROL_FAULTS if not fault.startswith("kill_all")]
             faults += NODE_FAULTS[:4] * 4 if fault == "fault_burst" else []
@@ -771,12 +795,16 @@ class Recorder:
         plan, fault_counts = [], collections.Counter()
         for fault in faults:
             group = generator.choice(list(nodes_by_group))
-            kind = next((kind for kind in ("gateway", "headend", "etcd") if kind in fault), "node")
-            names = nodes_by_group[group] if kind == "node" else [name for name in self.names if kind in name]
-            names = [name for name in names if all(name != entry[2] for entry in plan)]
-            domain, max_fault_count = (group, self.options.parity_count) if kind == "node" else (kind, 1)
-            if fault_counts[domain] < max_fault_count and not (plan and fault in EXCLUSIVE_FAULTS):
-                fault_counts[domain] += 1
+            kind = next((kind for kind in ("gateway", "headend", "etcd", "machine") if kind in fault), "node")
+            names = [name for name in [*self.names, *self.machine_nodes] if kind in name]
+            faulty_names = {name for entry in plan for name in self.machine_nodes.get(entry[2], [entry[2]])}
+            names = nodes_by_group[group] if kind == "node" else names
+            names = [name for name in names if faulty_names.isdisjoint(self.machine_nodes.get(name, [name]))]
+            domains = {"node": [group], "machine": list(nodes_by_group)}.get(kind, [kind])
+            max_fault_count = self.options.parity_count if kind in ("node", "machine") else 1
+            has_room = all(fault_counts[domain] < max_fault_count for domain in domains)
+            if has_room and not (plan and fault in EXCLUSIVE_FAULTS):
+                fault_counts.update(domains)
                 plan.append((random.Random(generator.random()), fault, generator.choice(names), nodes_by_group[group]))
         start, description = get_time(), [[fault, name] for _, fault, name, _ in plan]
         print("faults:", description)
@@ -842,12 +870,14 @@ class Recorder:
             self.run_limited_account: 2,
             self.run_limited_client: self.options.limited_clients,
             self.run_crowds: 1,
-            self.run_cdn_client: 3 if self.edge_address else 0,
+            self.run_cdn_client: 3,
             self.run_operator: 1,
             self.run_long_player: self.options.long_players,
             self.run_revoked_client: 1,
             self.run_long_playback: self.options.long_players,
             self.run_backend_client: 2,
+            self.run_rights_client: len(RIGHTS_TITLES),
+            self.run_viewing_reader: 1,
         }
         threads = []
         for function, count in workers.items():
@@ -877,6 +907,7 @@ class Recorder:
         for stream_id, account in {event.get("stream_id"): event["account"] for event in starts}.items():
             if stream_id:
                 self.look_up_stream(generator, account, stream_id)
+        read_viewings(self, generator)
         self.run_recorded("verify", ["verify"])
         self.record_convergence({event["account"] for event in history if "account" in event})
         self.restart_exited_processes()
@@ -917,7 +948,7 @@ class GatewayClient:
 
     def __init__(self, recorder, generator, account, has_failover, cdn_share=0.25):
         self.recorder, self.generator, self.account = recorder, generator, account
-        self.cdn_share = cdn_share if recorder.edge_address else 0
+        self.cdn_share = cdn_share
         self.timeout_s = FAILOVER_TIMEOUT_S if has_failover else HANG_TIMEOUT_S
         self.gateway_index, self.links, self.playbacks = generator.randrange(2), [], []
 
@@ -978,15 +1009,6 @@ class GatewayClient:
             "edge_segment", address, "GET", path, None, self.timeout_s, describe_segment, **fields
         )
 
-    def fetch_segment_map(self, path):
-        """Returns the map of the playback's first video track if it lists nodes, or else None."""
-        status, playlist = self.call_gateway("playlist", "GET", path + "master.m3u8")
-        if status != 200:
-            return None
-        track_path = re.search("^tracks/[^/]+/", playlist.decode(), re.MULTILINE)[0]
-        status, segment_map = self.call_gateway("segment_map", "GET", path + track_path + "map.json")
-        return segment_map if status == 200 and "nodes" in segment_map else None
-
     def fetch_unit(self, playback, number):
         """Asks the unit's holder or its alternate. A node's error is not final, so the event has no `status`."""
         start, nodes, track = get_time(), playback["segment_map"]["nodes"], playback["segment_map"]["track"]
@@ -1037,7 +1059,7 @@ class GatewayClient:
             {
                 "title": body["title"],
                 "path": path,
-                "segment_map": self.fetch_segment_map(path) if "delivery" in body else None,
+                "segment_map": fetch_segment_map(self.call_gateway, path) if "delivery" in body else None,
                 "is_cdn": link["is_cdn"],
                 "cdn_paths": [],
                 "ids": {"stream_id": content["stream_id"], "playback": len(self.playbacks), "title": body["title"]},
@@ -1211,7 +1233,7 @@ class Checker:
             faults = self.list_faults(event["start"], event["end"])
             if not faults:
                 self.check_condition(f"available without a fault: {operation}", status not in (0, 503, 504), event)
-            elif faults <= set(NODE_FAULTS) and operation != "write_title":
+            elif faults <= TOLERATED_FAULTS and operation != "write_title":
                 self.check_condition(
                     f"available with tolerated faults: {operation}", status not in (0, 503, 504), event
                 )
@@ -1227,7 +1249,7 @@ class Checker:
         for event in self.select_events("limit_result"):
             states, limit = event["states"], event["max_streams"]
             self.check_condition("API-6 newest streams stay", "revoked" not in states[-limit:], event)
-            if self.list_faults(event["start"], event["end"]) <= set(NODE_FAULTS):
+            if self.list_faults(event["start"], event["end"]) <= TOLERATED_FAULTS:
                 self.check_condition("API-6 limit", states.count("playing") <= limit, event)
 
     def check_position(self, rule, event, stream, position_s):
@@ -1258,7 +1280,7 @@ class Checker:
         for round_event in reversed(self.rounds):  # Each fault that may prevent copies adds to the age.
             is_recent = round_event["start"] <= copy_time and copy_time - MAX_COPY_AGE_S <= round_event["end"]
             if is_recent and any(
-                fault not in NODE_FAULTS and "gateway" not in fault for fault, _ in round_event["faults"]
+                fault not in TOLERATED_FAULTS and "gateway" not in fault for fault, _ in round_event["faults"]
             ):
                 copy_time = round_event["start"]
         recent_units = [units for end, units in stream.earlier_units if end >= copy_time - MAX_COPY_AGE_S]
@@ -1269,7 +1291,7 @@ class Checker:
         self.check_condition("POS-1 stale position is recent", {unit, unit + 1} & expected or is_clamped, event, detail)
         if stream.stop_time is not None:
             deadline = stream.stop_time + MAX_FINAL_COPY_DELAY_S
-            is_final = deadline < event["start"] and self.list_faults(stream.stop_time, deadline) <= set(NODE_FAULTS)
+            is_final = deadline < event["start"] and self.list_faults(stream.stop_time, deadline) <= TOLERATED_FAULTS
             self.check_condition("POS-1 stopped stream is not stale", not is_final, event, info["stream_id"])
 
     def check_stream_info(self, event, stream, info):
@@ -1477,10 +1499,12 @@ class Checker:
         self.check_responses()
         self.check_limits()
         self.check_stale_entries()
+        check_rights(self)
+        check_viewings(self, OUTAGE_FAULTS)
         for outage in self.select_events("group_outage"):
             check_group_outage(self, outage)
         events_by_account = collections.defaultdict(list)
-        limit_checkers = collections.defaultdict(lambda: LimitChecker(self, set(NODE_FAULTS)))
+        limit_checkers = collections.defaultdict(lambda: LimitChecker(self, TOLERATED_FAULTS))
         for event in self.history:
             if event.get("account", "").startswith(ACCOUNT_PREFIX):
                 limit_checkers[event["account"]].check_event(event)
@@ -1562,6 +1586,17 @@ def check_mutations(path):
             "segment",
             lambda event: event.update(status=200, films=event.get("films", [0])),
         ),
+        "RIGHTS-1 window stays": ("rights_read", lambda event: event.update(available_until_unix_s=0)),
+        "RIGHTS-2 no start after an end": ("rights_start", lambda event: event.update(status=200, position_s=0)),
+        "RIGHTS-3 open title starts": ("rights_start", lambda event: event.update(status=403)),
+        "RIGHTS-4 position outlasts an end": ("rights_start", lambda event: event.update(position_s=0)),
+        "RIGHTS-5 no media after an end": ("rights_media", lambda event: event.update(status=200)),
+        "VIEW-1 one record for each stream": ("viewings", lambda event: event.update(viewings=event.get("viewings", []) * 2)),
+        "VIEW-2 no watched time is lost": ("viewings", lambda event: event.update(viewings=[])),
+        "VIEW-3 no time is counted twice": (
+            "viewings",
+            lambda event: event.update(viewings=[[row[0], row[1] * 2, *row[2:]] for row in event.get("viewings", [])]),
+        ),
         "LIB-1 order": ("play", lambda event: len(event["units"]) > 2 and event["units"].pop(1)),
         "no hang": ("get_title", lambda event: event.update(status=0, end=event["start"] + HANG_TIMEOUT_S)),
     }
@@ -1578,15 +1613,16 @@ def check_mutations(path):
     return has_missed_mutation
 
 
-def enable_client_tls(cluster):
-    """Makes send_request and etcdctl use TLS with the cluster's authority. Returns the TLS context."""
+def enable_client_tls(cluster, edge_address):
+    """Makes send_request and etcdctl use TLS, except for the edge, which has no certificate. Returns the TLS context."""
     os.environ["ETCDCTL_CACERT"] = str(next(cluster.directory.glob("secrets/**/ca.crt")))
     context = ssl.create_default_context(cafile=os.environ["ETCDCTL_CACERT"])
     connect_socket = http.client.HTTPConnection.connect
 
     def connect_with_tls(connection):
         connect_socket(connection)
-        connection.sock = context.wrap_socket(connection.sock, server_hostname=connection.host)
+        if f"{connection.host}:{connection.port}" != edge_address:
+            connection.sock = context.wrap_socket(connection.sock, server_hostname=connection.host)
 
     http.client.HTTPConnection.connect = connect_with_tls
     cluster.headend_addresses = [address.removeprefix("https://") for address in cluster.headend_addresses]
@@ -1604,15 +1640,13 @@ def record_on_new_cluster(options):
         "headend.catalog.max_storage_overhead": 1.8,
         "node.cache_mib": 4,
     }
-    flag_names = "groups group_size parity_count spares headends link_mbit metadata_members with_tls".split()
+    flag_names = "groups group_size parity_count spares headends link_mbit metadata_members with_tls disks_per_machine".split()
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
         try:
             cluster.up(settings, gateways=2, **{name: getattr(options, name) for name in flag_names})
-            # The clients use TLS for all servers or for none, and this edge has no certificate.
-            edge = contextlib.nullcontext() if options.with_tls else run_edge(options.edge, cluster.gateway_urls)
-            with edge as edge_address:
-                tls_context = enable_client_tls(cluster) if options.with_tls else None
+            with run_edge(options.edge, cluster.gateway_urls) as edge_address:
+                tls_context = enable_client_tls(cluster, edge_address) if options.with_tls else None
                 Recorder(cluster, options, tls_context, edge_address).record_history()
         finally:
             cluster.end_processes()
@@ -1631,6 +1665,7 @@ def main():
         "group-size": 4,
         "parity-count": 1,
         "spares": 2,
+        "disks-per-machine": 1,
         "headends": 3,
         "link-mbit": 100,
         "crowd-size": 0,
@@ -1642,14 +1677,15 @@ def main():
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument(
-        "--faults",
-        type=lambda text: list(filter(None, text.split(","))),
-        default=NODE_FAULTS + CONTROL_FAULTS + EXCLUSIVE_FAULTS,
-    )
+    parser.add_argument("--faults", type=lambda text: list(filter(None, text.split(","))))
     parser.add_argument("--edge", choices=EDGE_KINDS, default="nginx")
     parser.add_argument("--with-tls", action="store_true")
     options = parser.parse_args()
+    if options.with_tls and options.edge == "varnish":
+        parser.error("--with-tls needs --edge nginx, because Varnish has no TLS for its origin")
+    if options.faults is None:
+        options.faults = NODE_FAULTS + CONTROL_FAULTS + EXCLUSIVE_FAULTS
+        options.faults += MACHINE_FAULTS * 3 if options.disks_per_machine > 1 else []
     if options.command == "mutate":
         return check_mutations(options.history)
     if options.command == "record":
