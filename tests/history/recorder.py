@@ -1219,6 +1219,7 @@ class Checker:
                 continue
             self.check_condition("no hang", status != 0 or event["end"] - event["start"] < HANG_TIMEOUT_S - 1, event)
             status = 503 if operation == "edge_segment" and status == 502 else status
+            status = 403 if event.get("end_kind") in ("hard_end", "unknown") and status == 401 else status
             self.check_condition("API-1 status", status in (0, 200, 403, 404, 409, 503, 504), event)
             if status == 0 and event.get("may_abort"):
                 continue

@@ -80,9 +80,10 @@ class RightsClient:
             self.recorder.record_event("rights_media", start, status=None, node_status=status, **fields)
 
     def run_session(self):
-        end_kind, end_unix_s = self.generator.choice(list(MEDIA_GRACE_S)), int(time.time()) + PLAYBACK_DURATION_S
-        if not self.set_window(end_unix_s if end_kind == "window_end" else 0):
+        end_kind = self.generator.choice(list(MEDIA_GRACE_S))
+        if not self.set_window(int(time.time()) + PLAYBACK_DURATION_S if end_kind == "window_end" else 0):
             return
+        end_unix_s = self.until_unix_s or int(time.time()) + PLAYBACK_DURATION_S
         link_path = self.sign_link(end_unix_s if end_kind == "hard_end" else 0)
         if not link_path or not (playback := self.prepare_playback(link_path)):
             return

@@ -3,7 +3,7 @@
 import collections
 
 UNIT_DURATION_S = 2
-# A record may lack the units of a killed player's last reports. It may also lead the elapsed time, for each viewer.
+# A record may lack the units of a killed player's last reports. It may also lead the elapsed time.
 MAX_UNREPORTED_UNIT_COUNT, MAX_LEAD_S = 2, 2
 
 
@@ -35,7 +35,7 @@ def check_viewings(checker, outage_faults):
                 for play in plays
                 if play["end"] + 2 < event["start"] and not checker.list_faults(play["start"], play["end"]) & outage_faults
             )
-            max_watched_s = sum(UNIT_DURATION_S * len(play["units"]) + MAX_LEAD_S for play in plays)
+            max_watched_s = MAX_LEAD_S + sum(UNIT_DURATION_S * len(play["units"]) for play in plays)
             min_watched_s = max(min_watched_s, final_watched_s.get(stream_id, 0))
             detail = f"{stream_id} {watched_s=} {min_watched_s=} {max_watched_s=}"
             checker.check_condition("VIEW-2 no watched time is lost", watched_s >= min_watched_s, summary, detail)
