@@ -96,6 +96,8 @@ Sample MakeViewingSample(Sample::Kind kind, WallTime time, Duration media_time, 
 }
 
 bool AddViewingSample(const Sample& sample, Duration start_position, proto::StreamRecord& record) {
+  // A copy that has missed the owner's write does not know where and when its viewer began. The others count the time.
+  if (record.viewer().has_ticket_epoch()) return false;
   proto::Viewing& viewing = *record.mutable_viewing();
   const auto viewer_tag = static_cast<uint32_t>(record.viewer_epoch());
   const bool is_new_viewer = viewing.days().empty() || viewing.viewer_tag() != viewer_tag;

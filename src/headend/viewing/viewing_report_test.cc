@@ -86,6 +86,29 @@ TEST_F(ViewingRoutesTest, AStreamCountsOnceThroughAPowerLossAResumeInAnotherGrou
   EXPECT_TRUE(SendRequest({.target = "/v1/viewings?account=other"}).value().at("viewings").empty());
 }
 
+// The node learns each ticket from the viewer, without the position and the time at which that viewer began.
+TEST_F(ViewingRoutesTest, ANodeThatHasMissedAGrantAddsNoTime) {
+  SimulatedProcess& process = nodes[0][7]->process;
+  const auto play_without_grant = [&](const auto& request_grant) {
+    process.SetPaused(true);
+    const Admission admission = request_grant().value();
+    const WallTime now = client_process.loop().GetWallTime();
+    ReportPosition(
+        admission,
+        {.media_time = admission.start_time, .sample = MakeViewingSample(Sample::PLAYING, now, admission.start_time)},
+        GetSlotBit(7));
+    process.SetPaused(false);
+    Play(admission, 3s, /*is_closed=*/false);
+    return admission;
+  };
+  const Admission first = play_without_grant([this] { return AdmitStream(); });
+  EXPECT_EQ(GetTotal().at("watched_s"), 3);
+  ReportPosition(first, {.generation = 1, .media_time = first.start_time});
+  world.RunFor(20s);
+  play_without_grant([&] { return ResumeStream(first); });
+  EXPECT_EQ(GetTotal().at("watched_s"), 6);
+}
+
 TEST_F(ViewingRoutesTest, TheLossOfOneOfThreeGroupsMarksItsPlayingStreamsAsStale) {
   AddThirdGroup();
   for (int index = 0; index < 8; ++index) Play(AdmitStream().value(), 2s, /*is_closed=*/true);
