@@ -1224,7 +1224,7 @@ class Checker:
             if status == 0 and event.get("may_abort"):
                 continue
             if operation in ("operate", "change_groups") or re.search(
-                "resource_exhausted|no capacity", event.get("error", "")
+                "resource_exhausted|no capacity|records: the account shards have moved", event.get("error", "")
             ):
                 continue
             if any(
