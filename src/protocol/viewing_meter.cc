@@ -21,6 +21,12 @@ constexpr int kMaxDayCount = 64;
 
 bool IsReport(Sample::Kind kind) { return kind <= Sample::SEEKING; }
 
+uint32_t GetViewerTag(const proto::StreamRecord& record) { return static_cast<uint32_t>(record.viewer_epoch()); }
+
+bool HasSampleOfViewer(const proto::StreamRecord& record) {
+  return !record.viewing().days().empty() && record.viewing().viewer_tag() == GetViewerTag(record);
+}
+
 void AddWatchedTime(int64_t reported_ms, int64_t estimated_ms, proto::Viewing& viewing) {
   proto::ViewingDay& day = *viewing.mutable_days()->rbegin();
   day.set_reported_ms(day.reported_ms() + reported_ms);
@@ -99,8 +105,7 @@ bool AddViewingSample(const Sample& sample, Duration start_position, proto::Stre
   // A copy that has missed the owner's write does not know where and when its viewer began. The others count the time.
   if (record.viewer().has_ticket_epoch()) return false;
   proto::Viewing& viewing = *record.mutable_viewing();
-  const auto viewer_tag = static_cast<uint32_t>(record.viewer_epoch());
-  const bool is_new_viewer = viewing.days().empty() || viewing.viewer_tag() != viewer_tag;
+  const bool is_new_viewer = !HasSampleOfViewer(record);
   if (!is_new_viewer && IsReport(viewing.kind())) {
     const bool is_repetition = sample.kind() == viewing.kind() && sample.media_time_ms() == viewing.media_time_ms();
     if (!IsReport(sample.kind()) || (is_repetition && sample.kind() != Sample::PLAYING)) return false;
@@ -108,7 +113,7 @@ bool AddViewingSample(const Sample& sample, Duration start_position, proto::Stre
   if (viewing.days().empty()) viewing.set_start_unix_s(sample.unix_ms() / 1000);
   if (is_new_viewer) {
     SettleEstimate(WallTime(sample.unix_ms() * 1ms), viewing);
-    viewing.set_viewer_tag(viewer_tag);
+    viewing.set_viewer_tag(GetViewerTag(record));
     viewing.set_kind(Sample::SEEKING);
     viewing.set_provisional_ms(0);
   }
@@ -130,6 +135,13 @@ bool AddViewingSample(const Sample& sample, Duration start_position, proto::Stre
   viewing.clear_buffered_ms();
   AddReport(sample, viewing);
   return true;
+}
+
+void AssumePlaybackSinceGrant(proto::StreamRecord& record) {
+  const uint64_t start_epoch = record.viewer().start_epoch();
+  if (start_epoch == 0 || (HasSampleOfViewer(record) && !record.viewing().has_provisional_ms())) return;
+  const Duration position(record.position_us());
+  AddViewingSample(MakeViewingSample(Sample::PLAYING, WallTime(Duration(start_epoch)), position), position, record);
 }
 
 bool HasLaterViewing(const proto::StreamRecord& source, const proto::StreamRecord& target) {

@@ -5,6 +5,7 @@
 #include "headend/accounts/account_streams.h"
 #include "headend/admission/reservation_tracker.h"
 #include "headend/streams/move_origin.h"
+#include "protocol/viewing_meter.h"
 
 namespace stripecast {
 namespace {
@@ -149,6 +150,7 @@ class GrantDecision {
       ++version.sequence;
     }
     if (!renew.has_position_us() || version <= GetPositionVersion(record_)) return;
+    if (renew.position_us() > record_.position_us()) AssumePlaybackSinceGrant(record_);
     record_.set_position_us(renew.position_us());
     SetPositionVersion(version, record_);
   }

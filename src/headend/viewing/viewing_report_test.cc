@@ -125,6 +125,22 @@ TEST_F(ViewingRoutesTest, TheLossOfOneOfThreeGroupsMarksItsPlayingStreamsAsStale
   EXPECT_EQ(SendRequest({.target = "/v1/viewing-totals"}).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(ViewingRoutesTest, AStreamThatLeavesALostGroupBeforeItsFirstCopyKeepsItsTime) {
+  AddThirdGroup();
+  const Admission admission = AdmitStream().value();
+  AttachViewer(admission).value();
+  world.RunFor(14s);  // The viewer's reports of this time are lost with the group.
+  StopGroup(0);
+  SetServingGroup(1);
+  const Duration position = admission.start_time + 14s;
+  const Json renewal = {{"resume_epoch", ReadTicket(admission).resume_epoch()}, {"position_s", ToSeconds(position)}};
+  const Json grant = SendRequest({"POST", fmt::format("/v1/streams/{}/renew", FormatId(admission.stream_id)), renewal}).value();
+  const WallTime now = client_process.loop().GetWallTime();
+  ReportPosition({.ticket = grant.at("ticket")},
+                 {.media_time = position, .sample = MakeViewingSample(Sample::PLAYING, now, position + 1s)});
+  EXPECT_EQ(GetTotal().at("watched_s"), 15);
+}
+
 TEST_F(ViewingRoutesTest, APageStartsAtItsCursor) {
   std::set<std::string> ids;
   for (int index = 0; index < 12; ++index) {
