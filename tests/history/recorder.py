@@ -909,7 +909,7 @@ class Recorder:
                 self.look_up_stream(generator, account, stream_id)
         read_viewings(self, generator)
         self.run_recorded("verify", ["verify"])
-        self.record_convergence({event["account"] for event in history if "account" in event})
+        self.record_convergence({event["account"] for event in history if "account" in event} | {*RIGHTS_TITLES})
         self.restart_exited_processes()
 
     def record_convergence(self, accounts):
