@@ -1020,6 +1020,27 @@ TEST_F(StreamServiceTest, AnArchivedRevocationFencesATicketBeforeAnyMediaIsSent)
             ErrorCode::kPermissionDenied);
 }
 
+// A node that was cut off gets the restart's ticket from a gateway, and then the stop that preceded it.
+TEST_F(StreamServiceTest, ADelayedStopDoesNotEndARestartWhoseRecordItsNodeHasMissed) {
+  const Admission first = AdmitStream().value();
+  const proto::Ticket ticket = ReadTicket(first);
+  const PositionReport stop{.version = PositionVersion{ticket.resume_epoch(), 1, 0}, .is_closed = true};
+  TestNode& delayed_node = *nodes[0][7];
+  delayed_node.process.SetPaused(true);
+  for (SlotIndex slot = 0; slot < 7; ++slot) nodes[0][slot]->positions->RecordPlayerReport(ticket, stop, nullptr);
+  ASSERT_TRUE(world.RunUntil([this] { return CountReservations() == 0; }));
+  const Admission restart = world.Await<Admission>([&](auto done) {
+    api.RenewPlayback(first.stream_id, ticket.resume_epoch(), {.may_restart = true}, done);
+  }).value();
+
+  delayed_node.positions->RecordPlayerReport(ReadTicket(restart), {.media_time = std::nullopt}, nullptr);
+  delayed_node.positions->RecordPlayerReport(ticket, stop, nullptr);
+  delayed_node.process.SetPaused(false);
+  world.RunFor(3s);
+  EXPECT_EQ(LookUpStream(first).value().state(), "playing");
+  EXPECT_EQ(CountReservations(), 1);
+}
+
 TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {
   const Admission admission = AdmitStream().value();
   AttachAndReport(admission, {.mirror_level = 3});

@@ -58,5 +58,20 @@ TEST_F(OutgoingConnectionTest, TriesTheNextAddressWhileTheFirstDropsPackets) {
   EXPECT_TRUE(ConnectByName());
 }
 
+TEST_F(OutgoingConnectionTest, IsResetOnCloseIfThatWasEnabledBeforeItWasEstablished) {
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, Endpoint(make_address("127.0.0.1"), 0));
+  auto connection = OpenOutgoingConnection(network_, fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port()), false);
+  connection->EnableResetOnClose();
+  connection->WaitWritable([this] { loop_.Stop(); });
+  loop_.Run();
+  tcp::socket peer = acceptor.accept();
+  connection.reset();
+  boost::system::error_code error;
+  char byte = 0;
+  peer.read_some(boost::asio::buffer(&byte, 1), error);
+  EXPECT_EQ(error, boost::asio::error::connection_reset) << error.message();
+}
+
 }  // namespace
 }  // namespace stripecast

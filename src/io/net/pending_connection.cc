@@ -31,6 +31,7 @@ void PendingConnection::WaitWritable(Callback<> on_ready) {
 
 void PendingConnection::Complete(Result<std::unique_ptr<Connection>> connection) {
   connection_ = std::move(connection);
+  if (resets_on_close_) EnableResetOnClose();
   if (on_writable_) WaitWritable(std::exchange(on_writable_, nullptr));
   if (on_readable_) WaitReadable(std::exchange(on_readable_, nullptr));
 }

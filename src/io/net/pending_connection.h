@@ -20,6 +20,7 @@ class PendingConnection : public Connection {
     return connection_ && *connection_ ? (*connection_)->GetSendStatistics() : SendStatistics();
   }
   void EnableResetOnClose() final {
+    resets_on_close_ = true;
     if (connection_ && *connection_) (*connection_)->EnableResetOnClose();
   }
   void SetMaxSendRate(double bytes_per_second) final {
@@ -37,6 +38,7 @@ class PendingConnection : public Connection {
  private:
   EventLoop& loop_;
   Result<std::unique_ptr<Connection>> connection_;  // Holds null until Complete is called.
+  bool resets_on_close_ = false;
   Callback<> on_readable_;
   Callback<> on_writable_;
   Lifetime lifetime_;

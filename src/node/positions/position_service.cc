@@ -292,7 +292,8 @@ class PositionServiceImpl final : public PositionService {
       GetAttachment(attachment_id).state = EncodeViewerState(record);
     if (!HasReservation(record, record.ticket().group())) return;
     if (report.media_time) replica_.ConfirmRecord(id);
-    attachment.resume_epoch = record.ticket().resume_epoch();
+    // Without the owner's write of a later ticket, the record cannot tell whether that ticket followed this stop.
+    if (!record.viewer().has_ticket_epoch()) attachment.resume_epoch = record.ticket().resume_epoch();
     if (report.is_closed) RecordClose(attachment);
   }
 
@@ -370,7 +371,8 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void RecordClose(const Attachment& attachment) {
-    attachment.entry->record.set_released_epoch(attachment.resume_epoch);
+    proto::StreamRecord& record = attachment.entry->record;
+    record.set_released_epoch(std::max(record.released_epoch(), attachment.resume_epoch));
     log_.MarkChanged(attachment.entry);
     ExpireCloses();
     closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now() + kUnreportedCloseRetention});
