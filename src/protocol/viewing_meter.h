@@ -16,8 +16,8 @@ proto::ViewingSample MakeViewingSample(proto::ViewingSample::Kind kind, WallTime
 // position before the report that carries `sample`. Returns true if `record` has changed.
 bool AddViewingSample(const proto::ViewingSample& sample, Duration start_position, proto::StreamRecord& record);
 
-// Call it before a reporting viewer's position replaces that of a copy which has missed its reports. If the copy has none
-// of them, the next one then counts from the position of the viewer's grant.
+// Call it before a reporting viewer's position replaces that of a copy which has missed its reports. If the copy has
+// none of them, the next one then counts from the position of the viewer's grant.
 void AssumePlaybackSinceGrant(proto::StreamRecord& record);
 
 // Returns whether `source` replaces `target` in a merge.

@@ -594,7 +594,11 @@ class Recorder:
         for name in names:
             command = [PROGRAM_DIRECTORY / f"stripecast-{name.split('-')[0]}", "--config", f"../config/{name}.toml"]
             if machine := self.node_machines.get(name):
-                command[2:] = [f"../config/{machine}.toml", "--disk", read_node_config(self.cluster, machine, name)["name"]]
+                command[2:] = [
+                    f"../config/{machine}.toml",
+                    "--disk",
+                    read_node_config(self.cluster, machine, name)["name"],
+                ]
             if name in self.members:
                 command = ["etcd", "--config-file", directory / f"config/{name}.json"]
             with open(directory / f"logs/{name}.log", "a") as log_file:
@@ -1592,7 +1596,10 @@ def check_mutations(path):
         "RIGHTS-3 open title starts": ("rights_start", lambda event: event.update(status=403)),
         "RIGHTS-4 position outlasts an end": ("rights_start", lambda event: event.update(position_s=0)),
         "RIGHTS-5 no media after an end": ("rights_media", lambda event: event.update(status=200)),
-        "VIEW-1 one record for each stream": ("viewings", lambda event: event.update(viewings=event.get("viewings", []) * 2)),
+        "VIEW-1 one record for each stream": (
+            "viewings",
+            lambda event: event.update(viewings=event.get("viewings", []) * 2),
+        ),
         "VIEW-2 no watched time is lost": ("viewings", lambda event: event.update(viewings=[])),
         "VIEW-3 no time is counted twice": (
             "viewings",
@@ -1615,7 +1622,7 @@ def check_mutations(path):
 
 
 def enable_client_tls(cluster, edge_address):
-    """Makes send_request and etcdctl use TLS, except for the edge, which has no certificate. Returns the TLS context."""
+    """Makes send_request and etcdctl use TLS, except for the edge, which has no certificate. Returns the context."""
     os.environ["ETCDCTL_CACERT"] = str(next(cluster.directory.glob("secrets/**/ca.crt")))
     context = ssl.create_default_context(cafile=os.environ["ETCDCTL_CACERT"])
     connect_socket = http.client.HTTPConnection.connect
@@ -1641,7 +1648,9 @@ def record_on_new_cluster(options):
         "headend.catalog.max_storage_overhead": 1.8,
         "node.cache_mib": 4,
     }
-    flag_names = "groups group_size parity_count spares headends link_mbit metadata_members with_tls disks_per_machine".split()
+    flag_names = (
+        "groups group_size parity_count spares headends link_mbit metadata_members with_tls disks_per_machine".split()
+    )
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
         try:

@@ -1,4 +1,4 @@
-"""The client and the checks of recorder.py for availability windows, hard ends and the revocation of a title's streams."""
+"""The client and the checks of recorder.py for windows, hard ends and the revocation of a title's streams."""
 
 import time
 from urllib.parse import urljoin, urlsplit
@@ -57,10 +57,12 @@ class RightsClient:
         fields = {"end_kind": end_kind, "expected_position_s": resumed and resumed["position_s"], "body": body}
         fields["describe"] = lambda content: {key: content[key] for key in ("stream_id", "position_s")}
         status, content = self.call_gateway("rights_start", "POST", link_path + "playbacks", **fields)
-        return {"stream_id": content["stream_id"], "path": urljoin(link_path, content["url"])} if status == 200 else None
+        return (
+            {"stream_id": content["stream_id"], "path": urljoin(link_path, content["url"])} if status == 200 else None
+        )
 
     def prepare_playback(self, link_path):
-        """Returns a playback whose first segments are in both gateways' caches and whose position is stored, or None."""
+        """Returns a playback with a stored position and a segment in both gateways' caches, or None."""
         if not (playback := self.start_playback(link_path, "unknown")):
             return None
         for address in self.recorder.gateway_addresses:
@@ -68,7 +70,11 @@ class RightsClient:
         playback["segment_map"] = fetch_segment_map(self.call_gateway, playback["path"])
         playback["position_s"] = self.generator.randrange(2, 12) * 2 + 1
         body = {"position_s": playback["position_s"], "state": self.generator.choice(["paused", "paused", "stopped"])}
-        return playback if self.call_gateway("rights_report", "POST", playback["path"] + "position", body)[0] == 200 else None
+        return (
+            playback
+            if self.call_gateway("rights_report", "POST", playback["path"] + "position", body)[0] == 200
+            else None
+        )
 
     def fetch_media(self, playback, end_kind, end_time):
         fields = {"end_kind": end_kind, "end_time": end_time, "stream_id": playback["stream_id"]}
@@ -108,7 +114,9 @@ class RightsClient:
         if not self.set_window(0) or not (link_path := self.sign_link()):
             return
         if started := self.start_playback(link_path, None, None if end_kind == "revocation" else playback):
-            self.call_gateway("rights_report", "POST", started["path"] + "position", {"position_s": 1, "state": "stopped"})
+            self.call_gateway(
+                "rights_report", "POST", started["path"] + "position", {"position_s": 1, "state": "stopped"}
+            )
         for revoked in self.revoked_playbacks:
             self.start_playback(link_path, "revocation", revoked)
             self.fetch_media(revoked, "revocation", 0)

@@ -33,7 +33,8 @@ def check_viewings(checker, outage_faults):
             min_watched_s = sum(
                 UNIT_DURATION_S * max(0, len(play["units"]) - MAX_UNREPORTED_UNIT_COUNT)
                 for play in plays
-                if play["end"] + 2 < event["start"] and not checker.list_faults(play["start"], play["end"]) & outage_faults
+                if play["end"] + 2 < event["start"]
+                and not checker.list_faults(play["start"], play["end"]) & outage_faults
             )
             max_watched_s = MAX_LEAD_S + sum(UNIT_DURATION_S * len(play["units"]) for play in plays)
             min_watched_s = max(min_watched_s, final_watched_s.get(stream_id, 0))

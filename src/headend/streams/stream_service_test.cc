@@ -1029,9 +1029,12 @@ TEST_F(StreamServiceTest, ADelayedStopDoesNotEndARestartWhoseRecordItsNodeHasMis
   delayed_node.process.SetPaused(true);
   for (SlotIndex slot = 0; slot < 7; ++slot) nodes[0][slot]->positions->RecordPlayerReport(ticket, stop, nullptr);
   ASSERT_TRUE(world.RunUntil([this] { return CountReservations() == 0; }));
-  const Admission restart = world.Await<Admission>([&](auto done) {
-    api.RenewPlayback(first.stream_id, ticket.resume_epoch(), {.may_restart = true}, done);
-  }).value();
+  const Admission restart =
+      world
+          .Await<Admission>([&](auto done) {
+            api.RenewPlayback(first.stream_id, ticket.resume_epoch(), {.may_restart = true}, done);
+          })
+          .value();
 
   delayed_node.positions->RecordPlayerReport(ReadTicket(restart), {.media_time = std::nullopt}, nullptr);
   delayed_node.positions->RecordPlayerReport(ticket, stop, nullptr);

@@ -134,7 +134,8 @@ TEST_F(ViewingRoutesTest, AStreamThatLeavesALostGroupBeforeItsFirstCopyKeepsItsT
   SetServingGroup(1);
   const Duration position = admission.start_time + 14s;
   const Json renewal = {{"resume_epoch", ReadTicket(admission).resume_epoch()}, {"position_s", ToSeconds(position)}};
-  const Json grant = SendRequest({"POST", fmt::format("/v1/streams/{}/renew", FormatId(admission.stream_id)), renewal}).value();
+  const Json grant =
+      SendRequest({"POST", fmt::format("/v1/streams/{}/renew", FormatId(admission.stream_id)), renewal}).value();
   const WallTime now = client_process.loop().GetWallTime();
   ReportPosition({.ticket = grant.at("ticket")},
                  {.media_time = position, .sample = MakeViewingSample(Sample::PLAYING, now, position + 1s)});

@@ -61,7 +61,8 @@ TEST_F(OutgoingConnectionTest, TriesTheNextAddressWhileTheFirstDropsPackets) {
 TEST_F(OutgoingConnectionTest, IsResetOnCloseIfThatWasEnabledBeforeItWasEstablished) {
   boost::asio::io_context context;
   tcp::acceptor acceptor(context, Endpoint(make_address("127.0.0.1"), 0));
-  auto connection = OpenOutgoingConnection(network_, fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port()), false);
+  auto connection =
+      OpenOutgoingConnection(network_, fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port()), false);
   connection->EnableResetOnClose();
   connection->WaitWritable([this] { loop_.Stop(); });
   loop_.Run();
