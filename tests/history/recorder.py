@@ -1268,12 +1268,19 @@ class Checker:
         if not is_correct:
             stream.units.add(unit)
 
+    def hides_group(self, fault, round_event):
+        """Returns whether `fault` keeps its head-end from learning of a group that is added during `round_event`."""
+        return fault == "cut_headend_from_etcd" and any(
+            change["action"] == "add" and round_event["start"] <= change["end"] and change["start"] <= round_event["end"]
+            for change in self.group_changes
+        )
+
     def check_stale_entries(self):
         for event in self.history:
             if not any(info.get("is_stale") for info in event.get("streams") or [event.get("stream", {})]):
                 continue
             is_permitted = self.list_faults(event["start"], event["end"]) & GROUP_FAULTS or any(
-                fault in HEADEND_VIEW_FAULTS and name == event["server"]
+                name == event["server"] and (fault in HEADEND_VIEW_FAULTS or self.hides_group(fault, round_event))
                 for round_event in self.select_rounds(event["start"], event["end"])
                 for fault, name in round_event["faults"]
             )
