@@ -49,6 +49,7 @@ void MarkStale(proto::StreamRecord& record) {
 }  // namespace
 
 Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records) {
+  std::vector<proto::StreamRecord*> moved_records;
   for (std::span remaining(records); !remaining.empty();) {
     const auto batch = remaining.first(std::min<size_t>(kMaxReadBatchSize, remaining.size()));
     proto::FindStreams request;
@@ -62,7 +63,13 @@ Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<pro
     }
     remaining = remaining.subspan(batch.size());
     for (proto::StreamRecord* record : batch) {
+      const uint64_t copy_epoch = record->ticket().resume_epoch();
       MergeStreamRecord(read->records[GetStreamId(*record)], *record);
+      // The copy is from before a move. Each step raises the epoch, so the chain of pointers ends.
+      if (record->is_pointer() && record->ticket().resume_epoch() > copy_epoch) {
+        moved_records.push_back(record);
+        continue;
+      }
       const Result<> merged = co_await MergeOriginPosition(context_, *record);
       if (!merged || record->is_pointer() || IsPositionLost(context_.cluster, *record)) {
         MarkStale(*record);
@@ -71,20 +78,28 @@ Task<> AccountDirectory::CompleteCopiesInGroup(GroupIndex group, std::vector<pro
       }
     }
   }
-  co_return {};
+  co_return co_await CompleteCopiesInTheirGroups(std::move(moved_records));
 }
 
-Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
+Task<> AccountDirectory::CompleteCopiesInTheirGroups(std::vector<proto::StreamRecord*> records) {
   std::map<GroupIndex, std::vector<proto::StreamRecord*>> records_by_group;
-  for (auto& [id, record] : records) {
-    if (!record.is_pointer() && !MayOriginHaveLaterPosition(record)) continue;
-    const GroupIndex group = record.ticket().group();
+  for (proto::StreamRecord* record : records) {
+    const GroupIndex group = record->ticket().group();
     const GroupView* view = context_.cluster.IsGroupRemoved(group) ? ResolveGroup(context_.cluster, group) : nullptr;
-    records_by_group[view == nullptr ? group : view->config.group()].push_back(&record);
+    records_by_group[view == nullptr ? group : view->config.group()].push_back(record);
   }
   TaskGroup reads;
   for (auto& [group, copies] : records_by_group) reads.AddTask(CompleteCopiesInGroup(group, std::move(copies)));
   co_await reads.WaitForResult();
+  co_return {};
+}
+
+Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
+  std::vector<proto::StreamRecord*> incomplete_records;
+  for (auto& [id, record] : records) {
+    if (record.is_pointer() || MayOriginHaveLaterPosition(record)) incomplete_records.push_back(&record);
+  }
+  co_await CompleteCopiesInTheirGroups(std::move(incomplete_records));
   RecordList streams;
   for (auto& [id, record] : records) {
     ReleaseIfGroupIsRemoved(context_.cluster, record);

@@ -47,6 +47,7 @@ class AccountDirectory {
 
  private:
   Task<StreamList> ListStreams(std::string account, bool includes_archive);
+  Task<> CompleteCopiesInTheirGroups(std::vector<proto::StreamRecord*> records);
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);

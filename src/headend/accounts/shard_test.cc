@@ -413,6 +413,29 @@ TEST_F(MovingStreamTest, AFinishedMoveDoesNotNeedTheOldGroup) {
   ExpectExactPosition(90s);
 }
 
+// A delayed write or an import can bring such a copy back into memory. The active list does not read the archive.
+TEST_F(MovingStreamTest, ACopyFromBeforeTheMoveDoesNotListAStoppedStreamAsActive) {
+  world.RunFor(3s);
+  ReportPosition(ResumeStream(admission_).value(), {.media_time = 100s, .is_closed = true});
+  world.RunFor(3min);  // The nodes have archived the final copy.
+  proto::StreamRecord outdated;
+  *outdated.mutable_ticket() = ReadTicket(admission_);
+  SetUpdateTime(client_process.loop().GetWallTime() - 4min, outdated);
+  proto::AccessShards access;
+  *access.add_records() = MakeShardEntry(outdated, GetAccountShard(account_));
+  access.set_durability(proto::AccessShards::SYNCED);  // Such a write, like an import, does not read the archive.
+  for (const GroupIndex group : {1, 2}) {
+    access.set_group_id(configs[group].group_id());
+    for (const proto::SlotAssignment& slot : configs[group].slots()) {
+      ASSERT_TRUE(world.Await<proto::StreamPage>([&](auto done) {
+        headends[0]->rpc_client->Call<proto::StreamPage>(slot.internal_address(), access, 1s, done);
+      }));
+    }
+  }
+  const ApiRequest list{.target = fmt::format("/v1/accounts/{}/streams", account_)};
+  EXPECT_EQ(SendRequest(list).value().at("streams"), Json::array());
+}
+
 // The key "order-1" is first used while group 1 is down, and its stream stops at 90 s.
 class TwoGroupOutageTest : public ShardTest {
  protected:
