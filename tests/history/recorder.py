@@ -1271,7 +1271,9 @@ class Checker:
     def hides_group(self, fault, round_event):
         """Returns whether `fault` keeps its head-end from learning of a group that is added during `round_event`."""
         return fault == "cut_headend_from_etcd" and any(
-            change["action"] == "add" and round_event["start"] <= change["end"] and change["start"] <= round_event["end"]
+            change["action"] == "add"
+            and round_event["start"] <= change["end"]
+            and change["start"] <= round_event["end"]
             for change in self.group_changes
         )
 
