@@ -129,3 +129,22 @@ to each node, and a node accepts 200,000. The simulator has no TLS handshakes, s
 |---|---|---|
 | `test_double_failures_are_repaired_from_another_replica` | The second copy comes from `titles prepare --replicas 2` | A playing stream used to keep a drained replica, and now moves. A second reader found it as strict, except that the source is no longer a retiring replica |
 | `lose_added_rendition` | It waits until the addition is listed, not acknowledged, and asserts the damage | The other copy's group is down. My first version stopped only one of its nodes, and the second reader showed that it could then fetch the track |
+
+## Fifth review
+
+A model-run reviewer who had written none of them read every change of an existing test between `7364530c` and `1675f8b2`: 57 files. Additions, renamed pages and adapted signatures are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `MissedRevocationTest`, `test_cmcd_position_excludes_prefetched_segments`, `test_earlier_default_can_become_the_default_again` | Expected failures now pass | Stricter: the first requires `permission_denied` for every stream |
+| `TwoGroupOutageTest` | Two expected failures became three passing cases, and one that also loses etcd | Stricter |
+| `ASeekCountsWhileAMoveIsUnfinished` | Moved into a fixture | As strict |
+| Five waits in `stream_service_test.cc`, and one in `shard_test.cc` | `AgeRecords` shifts the wall clocks and runs 12 minutes, instead of running for hours | As strict about ages. Weaker for timers: no hour of them runs. The shard test now asserts its bucket files, which a catch-up writes instead of a running node |
+| `ReportsWithoutNumbersKeepTheirOrderAcrossGatewaysWithWrongClocks` | `ShiftWallClock` | Stricter: the earlier line had no effect on a running process |
+| `DiskSchedulerTest`, `DataPathFixture` | `disk_iops` of 1e9 | As strict: it keeps their earlier cost model |
+| `test_shows_full_disks_and_keeps_scrolling_and_selection` | No horizontal scroll position; every slot must fit the window instead | As strict for the new layout |
+| `test_failed_and_repeated_clicks_keep_one_playback` | Waits for the full reservation before it takes its reference | As strict |
+| `test_maintenance_runbook_covers_spares` | Runs the guide's command, which must succeed | Stricter: a word in the runbook used to suffice |
+| `test_each_operation_exists_with_its_roles`, `test_padded_group_index_is_decimal` | No default for `security`; a status that cannot be empty | Stricter |
+| Nine waits in setups and helpers | 30 s instead of 10 s | As strict: none of them bounds a promise |
+| Edges, the load balancer and a moved cluster | Reserve their ports | As strict |

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/system/catalog_cluster.h"
 
 namespace stripecast {
@@ -103,6 +105,32 @@ TEST_P(UnregisteredSpareTest, AFormationWaitsForTheSparesThatEtcdHasLost) {
   const ApiResult result = run.CallApi("POST", "/v1/groups", {{"count", 2}});
   EXPECT_TRUE(result) << result.error().message;
   EXPECT_EQ(run.CallApi("POST", "/v1/groups", {{"count", 3}}).error().code, ErrorCode::kFailedPrecondition);
+}
+
+// A known issue: no node has completed its first catch-up, so all three slots count as lacking their data.
+TEST(FormationTest, ExpectedFailureAGroupOfThreeSurvivesAPowerLossAndALostDiskAtOnce) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/3);
+  std::vector<SimulatedServer*> nodes = run.cluster.ListServers("node");
+  for (SimulatedServer* holder : run.cluster.ListSlotHolders(0)) std::erase(nodes, holder);
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups", {{"count", 2}}));
+  std::ranges::for_each(nodes, &SimulatedServer::CutPower);
+  nodes.front()->host().file_system = SimulatedFileSystem();
+  std::ranges::for_each(nodes, &SimulatedServer::Start);
+  const auto get_redundancy = [&run] {
+    run.world.RunFor(30s);
+    return run.CallApi("GET", "/v1/status").value().at("groups").at(1).at("redundancy").get<std::string>();
+  };
+  const std::string redundancy = get_redundancy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(redundancy, "full"), "unavailable");
+
+  std::ranges::for_each(nodes, &SimulatedServer::Kill);
+  run.world.RunFor(10s);
+  const ApiResult abandoned = run.CallApi("POST", "/v1/groups/1/abandon");
+  ASSERT_TRUE(abandoned) << abandoned.error().message;
+  std::ranges::for_each(nodes, &SimulatedServer::Start);
+  run.world.RunFor(10s);
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups", {{"count", 2}}));
+  EXPECT_EQ(get_redundancy(), "full");
 }
 
 TEST(ForcedReplacementTest, GivesTheSlotToTheNewDiskOfItsHolder) {
