@@ -96,9 +96,25 @@ void MergeStampEntry(proto::CatalogStamp& stamp, const proto::StampEntry& entry)
   MergeEntry(*stamp.mutable_entries(), entry, std::greater_equal());
 }
 
+bool IsPendingWindow(const proto::StampEntry& entry) {
+  return entry.kind() == proto::StampEntry::PENDING_WINDOW && !entry.name().empty();
+}
+
+bool IsBelowWindowWatermark(const proto::CatalogStamp& stamp, const proto::StampEntry& entry) {
+  if (!IsPendingWindow(entry)) return false;
+  const proto::StampEntry& watermark = GetStampEntry(stamp, {proto::StampEntry::PENDING_WINDOW});
+  return std::tuple(entry.epoch(), entry.sequence()) <= std::tuple(watermark.epoch(), watermark.sequence());
+}
+
 void MergeStampContents(proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
   for (const proto::GroupEntry& entry : other.groups()) MergeGroupEntry(stamp, entry);
-  for (const proto::StampEntry& entry : other.entries()) MergeStampEntry(stamp, entry);
+  // The removal comes first, because an entry below the watermark must not replace one above it.
+  auto& entries = *stamp.mutable_entries();
+  const auto is_removed = [&other](const proto::StampEntry& entry) { return IsBelowWindowWatermark(other, entry); };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_removed), entries.end());
+  for (const proto::StampEntry& entry : other.entries()) {
+    if (!IsBelowWindowWatermark(stamp, entry)) MergeStampEntry(stamp, entry);
+  }
 }
 
 uint64_t GetLastCommand(const proto::CatalogStamp& stamp) {

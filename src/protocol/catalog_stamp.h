@@ -39,7 +39,11 @@ const proto::StampEntry& GetStampEntry(const proto::CatalogStamp& stamp, const S
 bool HasStampEntry(const proto::CatalogStamp& stamp, const StampKey& key);
 // Stores `entry` unless the one with its key has a higher version.
 void MergeStampEntry(proto::CatalogStamp& stamp, const proto::StampEntry& entry);
-// Merges all that outlives an epoch: the group directory and the entries.
+// Returns whether `entry` is the PENDING_WINDOW of a name. The entry of that kind without a name is the watermark.
+bool IsPendingWindow(const proto::StampEntry& entry);
+// Returns whether `entry` is a pending window whose (epoch, sequence) is at most that of the watermark of `stamp`.
+bool IsBelowWindowWatermark(const proto::CatalogStamp& stamp, const proto::StampEntry& entry);
+// Merges all that outlives an epoch: the group directory and the entries, except those below either watermark.
 void MergeStampContents(proto::CatalogStamp& stamp, const proto::CatalogStamp& other);
 
 // Returns the highest command number in `stamp`.

@@ -34,7 +34,7 @@ class CatalogServiceImpl final : public CatalogService {
         abandonment_route_(context_, controller, detector_),
         planner_(context_, viewer_xor),
         catalog_routes_(context_, detector_, controller.commands()),
-        rights_routes_(context_, marker_sender_, controller.commands(), streams),
+        rights_routes_(context_, detector_, marker_sender_, controller.commands(), streams),
         preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
     controller.view().SetDamageSource([this] { return SummarizeDamage(context_); });
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
@@ -66,6 +66,7 @@ class CatalogServiceImpl final : public CatalogService {
     repair_service_.RecordDamage();
     if (context_.store.CheckComplete()) {
       MigrateRecords(context_);
+      rights_routes_.ReconcilePendingWindows();
       orphan_collector_.CollectOrphans();
     }
     if (context_.loop.Now() >= next_gauge_time_) UpdateGauges();

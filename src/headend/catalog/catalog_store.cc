@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "headend/catalog/pending_windows.h"
 #include "headend/catalog/title_edits.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/title_name.h"
@@ -49,7 +50,9 @@ void CatalogStore::UpdateNamedTitle(std::string name, bool prefers_exact_name, T
   const TitleEdit checked_edit = [this, edit = std::move(edit)](Draft& draft) {
     Result<> known = CheckComplete();
     if (known) known = CheckCurrentVersionIsKnown(draft.title);
-    return known ? edit(draft) : known;
+    if (!known) return known;
+    ApplyPendingWindow(state_.stamp(), draft.title);
+    return edit(draft);
   };
   QueueUpdate([this, name = std::move(name), prefers_exact_name,
                checked_edit] { return AddEditToBatch(ResolveName(name, prefers_exact_name), checked_edit); },

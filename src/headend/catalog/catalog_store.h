@@ -39,7 +39,8 @@ class CatalogStore final : public CatalogView {
   // Concurrent updates share a transaction. After kUnavailable, the outcome is unknown.
   void UpdateTitle(std::string name, TitleEdit edit, Completion<> done);
   // As above, for the record that a user means by `name`, in any Unicode normalization. With `prefers_exact_name`, an
-  // exact match is taken even if it is deleted. Fails with kUnavailable while the record may be outdated.
+  // exact match is taken even if it is deleted. Fails with kUnavailable while the record may be outdated. The draft has
+  // the name's pending window.
   void UpdateNamedTitle(std::string name, bool prefers_exact_name, TitleEdit edit, Completion<> done);
   void UpdateState(StateEdit edit, Completion<> done);
 

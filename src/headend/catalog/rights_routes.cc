@@ -1,6 +1,7 @@
 #include "headend/catalog/rights_routes.h"
 
 #include "base/quote.h"
+#include "headend/catalog/pending_windows.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/title_name.h"
 #include "protocol/unix_time.h"
@@ -21,9 +22,9 @@ Result<int64_t> GetBound(const ApiCall& call, const std::string& field) {
 
 }  // namespace
 
-RightsRoutes::RightsRoutes(const CatalogContext& context, MarkerSender& marker_sender, CommandOrder& commands,
+RightsRoutes::RightsRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender, CommandOrder& commands,
                            TitleStreams& streams)
-    : context_(context), marker_sender_(marker_sender), streams_(streams) {
+    : context_(context), detector_(detector), marker_sender_(marker_sender), streams_(streams) {
   JsonApi& api = context.headend.api;
   api.AddRoute("GET", kPattern, Role::kAny, [this](const ApiCall& call) {
     calls_.AddTask(ReplyWithWindow(call, CallAsync(&CatalogStore::Refresh, context_.store)));
@@ -47,6 +48,7 @@ Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
   Result<> result = co_await preparation;
   if (result) result = ValidateTitleName(name);
   if (result) result = context_.CheckComplete();
+  if (result) result = co_await RestorePendingWindow(name);
   const proto::TitleRecord* title = context_.store.FindByName(name);
   if (result)
     result = title == nullptr ? context_.store.ExplainMissingTitle(name) : context_.store.CheckTitleIsCurrent(*title);
@@ -76,9 +78,11 @@ Task<> RightsRoutes::SetWindow(ApiCall call, uint64_t command) {
     const bool is_repetition = rights.available_from_unix_s() == from && rights.available_until_unix_s() == until;
     rights.set_available_from_unix_s(from);
     rights.set_available_until_unix_s(until);
-    return CheckCommandOrder(command, rights.command(), is_repetition);
+    Result<> ordered = CheckCommandOrder(command, rights.command(), is_repetition);
+    rights.set_command(command);
+    return ordered;
   };
-  co_return co_await ChangeRights(call.GetParameter("name"), command, edit);
+  co_return co_await ChangeRights(call.GetParameter("name"), command, /*is_window=*/true, edit);
 }
 
 Task<> RightsRoutes::RevokeStreams(std::string name, uint64_t command) {
@@ -89,25 +93,23 @@ Task<> RightsRoutes::RevokeStreams(std::string name, uint64_t command) {
     // A repetition must not revoke the streams that have started since the first attempt.
     if (command != rights.command())
       rights.set_revocation_epoch(std::max(rights.revocation_epoch(), streams_.ReadStartClock()));
-    return CheckCommandOrder(command, rights.command());
+    Result<> ordered = CheckCommandOrder(command, rights.command());
+    rights.set_command(command);
+    return ordered;
   };
-  co_return co_await ChangeRights(std::move(name), command, edit);
+  co_return co_await ChangeRights(std::move(name), command, /*is_window=*/false, edit);
 }
 
-Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, RightsEdit edit) {
+Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_window, RightsEdit edit) {
   if (auto valid = ValidateTitleName(name); !valid) co_return valid;
   // That entry keeps the numbers of all commands for titles rising through a loss of etcd.
-  const CatalogStore::StateEdit record_command = [command](CatalogStore::StateDraft& draft) {
+  const CatalogStore::StateEdit record_command = [this, name, command, is_window, edit](CatalogStore::StateDraft& draft) {
     MergeStampEntry(*draft.state.mutable_stamp(), MakeStampEntry({proto::StampEntry::PREPARATION_REQUEST}, command));
-    return Result<>();
+    return is_window ? RecordPendingWindow(name, edit, draft.state) : Result<>();
   };
   Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, record_command);
   if (!result) co_return result;
-  const CatalogStore::TitleEdit edit_title = [command, edit](CatalogStore::Draft& draft) {
-    Result<> edited = edit(draft.title);
-    draft.title.mutable_rights()->set_command(command);
-    return edited;
-  };
+  const CatalogStore::TitleEdit edit_title = [edit](CatalogStore::Draft& draft) { return edit(draft.title); };
   result = co_await CallAsync(&CatalogStore::UpdateNamedTitle, context_.store, name, /*prefers_exact_name=*/false,
                               edit_title);
   if (!result) co_return result;
@@ -116,9 +118,59 @@ Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, RightsEdit
     co_return MakeError(ErrorCode::kUnavailable, "etcd was rolled back during the change of {}; retry",
                         QuoteText(name));
   const proto::TitleRecord title = *stored;
-  if (title.current_version() != 0) result = co_await marker_sender_.StorePreparation(title);
+  if (title.current_version() != 0) {
+    result = co_await marker_sender_.StorePreparation(title);
+  } else if (is_window) {
+    // The edit is repeated because the title may have been deleted since its first run.
+    result = co_await detector_.UpdateDurableState(record_command);
+  }
   const Result<> enforced = co_await streams_.EnforceRights(title);
   co_return result ? enforced : result;
+}
+
+proto::TitleRecord RightsRoutes::CopyTitle(const std::string& name) const {
+  if (const proto::TitleRecord* stored = context_.store.FindByName(name)) return *stored;
+  proto::TitleRecord title;
+  title.set_name(name);
+  return title;
+}
+
+Result<> RightsRoutes::RecordPendingWindow(const std::string& name, const RightsEdit& edit,
+                                           proto::CatalogState& state) const {
+  if (auto complete = context_.CheckComplete(); !complete) return complete;
+  proto::TitleRecord title = CopyTitle(name);
+  if (title.current_version() != 0) return {};
+  ApplyPendingWindow(state.stamp(), title);
+  const Result<> edited = edit(title);
+  return edited ? AddPendingWindow(title, state) : edited;
+}
+
+Task<> RightsRoutes::RestorePendingWindow(std::string name) {
+  proto::TitleRecord title = CopyTitle(name);
+  if (!ApplyPendingWindow(context_.store.state().stamp(), title)) co_return {};
+  const CatalogStore::TitleEdit keep_draft = [](CatalogStore::Draft&) { return Result<>(); };
+  co_return co_await CallAsync(&CatalogStore::UpdateNamedTitle, context_.store, name, /*prefers_exact_name=*/false,
+                               keep_draft);
+}
+
+void RightsRoutes::ReconcilePendingWindows() {
+  if (reconciliations_.running_count() != 0) return;
+  proto::CatalogState state = context_.store.state();
+  for (const proto::StampEntry& entry : state.stamp().entries()) {
+    if (IsPendingWindow(entry) && context_.store.FindByName(entry.name()) != nullptr) {
+      reconciliations_.AddTask(RestorePendingWindow(entry.name()));
+    }
+  }
+  const auto remove_windows = [this](proto::CatalogState& edited) {
+    const auto find_title = [this](std::string_view name) { return context_.store.FindByName(name); };
+    return context_.CheckComplete() && RemoveObsoleteWindows(find_title, detector_.GetConfirmedSequence(), edited);
+  };
+  if (!remove_windows(state)) return;
+  const CatalogStore::StateEdit edit = [remove_windows](CatalogStore::StateDraft& draft) {
+    remove_windows(draft.state);
+    return Result<>();
+  };
+  reconciliations_.AddTask(CallAsync(&CatalogStore::UpdateState, context_.store, edit));
 }
 
 }  // namespace stripecast
