@@ -748,7 +748,9 @@ paths:
     put:
       operationId: setTitleRights
       summary: Set a title's [availability window](rights-and-reports.md)
-      description: The title need not be saved yet. The window stays with its name through replacement and deletion.
+      description: >-
+        The title need not be saved yet, but at most 256 such names can have a window. The window stays with its name
+        through replacement and deletion.
       security: [{ingest: []}]
       parameters: [{$ref: "#/components/parameters/Command"}]
       requestBody:

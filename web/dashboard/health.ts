@@ -149,15 +149,18 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Er
   addProblem(downGateways.length === status.gateways.length ? "critical" : "warning", downGateways, "down");
   const holders = status.nodes.filter((node) => node.slot !== null);
   const otherNodes = status.nodes.filter((node) => node.slot === null);
+  const otherNodeRemedy = holders.some((node) => node.state === "rebuilding")
+    ? "start the node, or wait until the rebuild is complete"
+    : "start the node, or run `stripecast nodes retire`";
   for (const severity of ["critical", "warning"] as const) {
     addProblem(severity, findMachines(severity), "down", "check its power and network, and start it");
-    for (const [nodes, command] of [
-      [holders, "replace"],
-      [otherNodes, "retire"],
-    ] as const) {
-      const remedy = `start the node, or run \`stripecast nodes ${command}\``;
-      addProblem(severity, findNodes("down", severity, nodes), "down", remedy);
-    }
+    addProblem(
+      severity,
+      findNodes("down", severity, holders),
+      "down",
+      "start the node, or run `stripecast nodes replace`",
+    );
+    addProblem(severity, findNodes("down", severity, otherNodes), "down", otherNodeRemedy);
     addProblem(severity, findNodes("suspected", severity), "unresponsive", "check the node's log, disk and link");
     addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk", "replace the disk");
     addProblem(

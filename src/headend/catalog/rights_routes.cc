@@ -22,8 +22,8 @@ Result<int64_t> GetBound(const ApiCall& call, const std::string& field) {
 
 }  // namespace
 
-RightsRoutes::RightsRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender, CommandOrder& commands,
-                           TitleStreams& streams)
+RightsRoutes::RightsRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender,
+                           CommandOrder& commands, TitleStreams& streams)
     : context_(context), detector_(detector), marker_sender_(marker_sender), streams_(streams) {
   JsonApi& api = context.headend.api;
   api.AddRoute("GET", kPattern, Role::kAny, [this](const ApiCall& call) {
@@ -103,7 +103,8 @@ Task<> RightsRoutes::RevokeStreams(std::string name, uint64_t command) {
 Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_window, RightsEdit edit) {
   if (auto valid = ValidateTitleName(name); !valid) co_return valid;
   // That entry keeps the numbers of all commands for titles rising through a loss of etcd.
-  const CatalogStore::StateEdit record_command = [this, name, command, is_window, edit](CatalogStore::StateDraft& draft) {
+  const CatalogStore::StateEdit record_command = [this, name, command, is_window,
+                                                  edit](CatalogStore::StateDraft& draft) {
     MergeStampEntry(*draft.state.mutable_stamp(), MakeStampEntry({proto::StampEntry::PREPARATION_REQUEST}, command));
     return is_window ? RecordPendingWindow(name, edit, draft.state) : Result<>();
   };

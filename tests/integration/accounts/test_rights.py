@@ -2,6 +2,7 @@
 
 import re
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urljoin
@@ -11,11 +12,10 @@ import pytest
 from tests.support.api_calls import get_stream_state, list_account
 from tests.support.backend import Backend
 from tests.support.cdn import CdnViewer
-from tests.support.etcd_faults import erase_etcd
+from tests.support.etcd_faults import erase_etcd, restore_snapshot, save_snapshot
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.gateway_playback import RefusablePlayback, open_link, sign_link, start_playback
 from tests.support.hls_client import HlsClient, ingest_film, issue_url
-from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, H264, encode_media
 from tests.support.polling import wait_until
@@ -26,6 +26,7 @@ from tests.support.unit_client import UnitClient
 # From setting an end to that end. The starts in between take about a second.
 LEAD_S = 20
 BUFFER_S = 6
+MAX_PENDING_WINDOW_COUNT = 256
 
 
 def format_time(unix_s: float) -> str:
@@ -134,17 +135,51 @@ def test_a_gateway_shows_nothing_of_a_closed_title(start_cluster: StartCluster, 
     assert fetch_statuses() == {200} and list(list_titles()) == ["film", "other"]
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue")
+@pytest.mark.parametrize("lose_etcd", [erase_etcd, restore_snapshot])
 def test_the_window_of_an_unsaved_title_survives_a_loss_of_etcd(
-    start_cluster: StartCluster, make_film: MakeFilm
+    start_cluster: StartCluster, make_film: MakeFilm, lose_etcd: Callable[[LocalCluster], None]
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0, gateways=0)
-    cluster.run("titles", "window", "film", "--from", "2999-01-01T00:00:00Z")
+    from_unix_s = 4_000_000_000
+    cluster.run("titles", "window", "cleared", "--from", format_time(from_unix_s))
+    save_snapshot(cluster)
+    for name in ("film", "unsaved"):
+        cluster.run("titles", "window", name, "--from", format_time(from_unix_s))
+    cluster.run("titles", "window", "cleared", "--from", "none")
+    lose_etcd(cluster)
+    cluster.up()
+    for name in ("film", "cleared"):
+        cluster.run("ingest", make_film(), "--title", name)
+
+    def get_window_starts() -> list[int]:
+        names = ("film", "unsaved", "cleared")
+        return [cluster.run_json("titles", "window", name)["available_from_unix_s"] for name in names]
+
+    assert get_window_starts() == [from_unix_s, from_unix_s, 0]
     erase_etcd(cluster)
     cluster.up()
-    cluster.run("ingest", make_film(), "--title", "film")
-    if cluster.run_json("titles", "window", "film")["available_from_unix_s"] == 0:
-        raise KnownIssue
+    assert get_window_starts() == [from_unix_s, from_unix_s, 0]
+
+
+def test_an_ingest_frees_one_of_the_limited_pending_windows(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=0)
+    window = {"available_from_unix_s": 4_000_000_000, "available_until_unix_s": 0}
+    token = cluster.issue_token("ingest")
+
+    def wait_until_window_is_set(name: str) -> None:
+        path = f"/v1/titles/{name}/rights"
+        wait_until(lambda: cluster.request("PUT", path, window, token=token).status == 200, f"{name} has a window")
+
+    for index in range(MAX_PENDING_WINDOW_COUNT):
+        wait_until_window_is_set(f"film-{index}")
+    refusal = cluster.run("titles", "window", "excess", "--from", "2999-01-01T00:00:00Z", check=False)
+    assert refusal.returncode != 0 and f"{MAX_PENDING_WINDOW_COUNT} names without a saved title" in refusal.stderr
+    cluster.run("ingest", make_film(), "--title", "film-0")
+    wait_until_window_is_set("excess")
+    erase_etcd(cluster)
+    cluster.up()
+    for name in ("film-0", "film-1", "excess"):
+        assert cluster.run_json("titles", "window", name).items() >= window.items()
 
 
 def test_one_call_revokes_all_streams_of_a_title(start_cluster: StartCluster, make_film: MakeFilm) -> None:
