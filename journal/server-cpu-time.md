@@ -1,6 +1,6 @@
 # Where the servers' CPU time goes
 
-Status: **all three targets are missed.** Direct delivery is below nginx, and library viewers at full size cost what they did with 0.3.0.
+Status: **all three targets are missed.** Direct delivery gives 0.95 times nginx, and library viewers at full size 0.94 times 0.3.0; see [the last runs](#the-last-runs).
 
 ## Problem
 
@@ -164,6 +164,39 @@ Bytes take 74% of the nodes in the first, so without any other work they would r
 A start in `one_group_peak` waits about 0.25 s for its admission and 0.15 s for its first unit, at the median, in every period with over 100 starts a second; in calmer ones 0.06 and 0.04 s. The kill does not change that.
 The cause is not traced. Candidates are the two syncs on a disk that seven nodes share, and loops that run inline work for up to 20 ms. In `evening_peak`, starts take 0.15 s at p99 until a fault, and over 1 s only
 in the 5 s after the pause, the kill and the second burst of seeks.
+
+## The last runs
+
+All with `--tls`, on idle 32-core virtual machines without AVX-512. *Withheld* is the CPU time for which the virtual cores waited for the hypervisor, in seconds. No run had a wrong unit.
+
+`direct_cpu_benchmark.json` at `dc9a070c`, alternately with Debian's nginx. The code before the second round did not run on this machine, so these runs do not confirm its 7%.
+
+| | Gbit for each server CPU-second | Start, p99 (s) |
+|---|---|---|
+| nginx | 3.87, 3.73, 3.77 | 0.04 |
+| Stripecast | 3.83, 3.39, 3.58: 0.99, 0.91 and 0.95 times | 0.15, 0.14, 0.14 |
+
+`one_group_peak.json` with seeds 201 to 203, alternately. All six runs fail their bounds on efficiency and starts.
+
+| Build | Gbit for each server CPU-second | `link_efficiency` | Start, p99 (s) | Seek, p99 (s) | Stalled viewers | Withheld |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 3.73, 3.76, 3.83 | 0.530, 0.612, 0.603 | 0.81, 0.83, 0.82 | 1.84, 0.51, 0.41 | **947**, 0, 0 | 132, 3, 18 |
+| `213ef20f` | 3.64, 3.52, 3.55 | 0.632, 0.608, 0.614 | 0.78, 1.00, 0.95 | 0.33, 0.41, 0.42 | 0, 0, 0 | 2, 23, under 11 |
+
+The group carries as much as with 0.3.0, so the earlier 0.60 against 0.63 came from the machines. But **each byte costs 6% more,** in all three pairs by 2 to 8%. The head-end takes 4% of the servers' time; no profile of 0.3.0 was made beside it.
+
+| Scenario | Commit | Viewers | Start, seek at p99 (s) | Least slack (s) | Stalled viewers | Withheld | Missed bounds |
+|---|---|---|---|---|---|---|---|
+| `evening_peak` | `dc9a070c` | 11,881 | 1.05, 1.59 | 0.93 | **1** | 18 | All of these |
+| | | 11,873 | 1.06, 0.83 | 2.15 | 0 | 26 | Viewers, waits |
+| | | 9,569 | 3.80, 6.56 | -21.2 | **8,223** | 1,070 | All of these, and 24,407 buffer overruns |
+| | `dfce0cc0` | 11,914 | 0.98, 0.70 | 1.88 | 0 | 1 | Waits |
+| `links_25_gbit` | `213ef20f` | 2,348, or 0.487 of the links | 0.93, 1.34 | 1.55 | 0 | Under 11 | Waits |
+| `full_catalog` | `dfce0cc0` | 11,976 | 1.43, 0.04 | 3.30 | 0 | 10 | Starts |
+| `mixed_evening_peak` | `dfce0cc0` | 8,689 | 1.05, 0.76 | 0.94 | 0 | 26 | Viewers, waits |
+
+No histories were kept, so the single stall is unexplained. The least slack was positive, so it was no late unit, but an error, a player that did not continue, or a first frame after more than 10 s. The overruns are not analyzed either.
+`full_catalog`'s starts were recorded at 0.58 s for 0.3.0, on another machine. That is probably a regression, since resumes now also write to a shard, but it was not traced.
 
 ## What stands in the way
 
