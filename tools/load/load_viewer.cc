@@ -9,6 +9,7 @@ constexpr Duration kPauseDuration = 10s;
 constexpr Duration kMaxUnpauseWait = 10s;
 constexpr Duration kMinRetryDelay = 250ms;
 constexpr Duration kGroupLookupRetryDelay = 1s;
+constexpr Duration kClosedSessionLifetime = 60s;  // Longer than a closed session waits for its renewal.
 
 LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
     : context_(context),
@@ -27,6 +28,8 @@ LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
 
 LoadViewer::~LoadViewer() {
   if (player_ && state_ != State::kClosing) player_->Close([](bool /*is_stopped*/) {});
+  // A closed session connects through its runtime's transport if a renewal is answered later.
+  if (downlink_) context_.runtime.deleter.DeleteAfter(kClosedSessionLifetime, std::move(downlink_));
 }
 
 void LoadViewer::BeginSession(TimePoint request_time) {
