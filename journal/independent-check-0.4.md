@@ -24,7 +24,7 @@ The promises of the [earlier checks](independent-check.md) still apply, and thei
 | The CDN's origin reservation, and positions from CMCD | cdn.md, players.md | **Not checked** |
 | Viewers of a partial copy play from any position, through faults | catalog.md | New: `--crowd-size` admits a crowd, and then plays four streams and eight segments at random positions. It does not record which group served them |
 
-A lost group always returns, after at most 25 s: no run abandons one. No run of this check used TLS.
+A lost group always returns, after at most 25 s: no run abandons one. No run of this check used TLS; the [second](#second-check-with-tls-and-machines) did.
 
 ## Runs
 
@@ -60,3 +60,66 @@ Ten files of `scenarios/faults` with slow links, partitions, spares and groups o
 
 The 11 starts of seed 801 were for a title that a rebalance had just moved to the lost group. Its complete old copy was still pinned in a healthy group, but a retiring replica takes no new streams,
 as the API documents. The rule now counts only the other replicas. Using such a copy in an outage would be an improvement.
+
+## Second check, with TLS and machines
+
+Another model-run reviewer repeated the check on six cores that it shared with CI, at load averages of 12 to 200. It wrote the fixes below, which have had no second reader. Its review of changed tests is the [fifth](changed-tests-0.4.md#fifth-review).
+
+| New promise | Source | The recorder |
+|---|---|---|
+| A machine counts as one node of each group | deployment.md | `--disks-per-machine` kills, pauses, isolates, partitions, wipes, reverts and maintains machines, one for each parity. All rules for tolerated faults apply |
+| A window lasts through faults; no start or media follows an end or a title's revocation; positions stay | rights-and-reports.md | `RIGHTS-1` to `RIGHTS-5` |
+| Each stream has one viewing record, which neither loses nor repeats time | rights-and-reports.md | `VIEW-1` to `VIEW-3`, for library viewers only. The lower bound omits plays during outages |
+| A CDN's origin uses TLS | cdn.md | The edge now also runs with `--with-tls` |
+| An unsaved title's window survives etcd | guarantees.md | Not in the recorder. A random sequence of windows, ingests and deletions at `2b871327` had no wrong answer in 237 reads after 51 losses of etcd |
+| Loaders, shortfalls, link borrowing, height limits, downloads, backups, ingest jobs, the rolling restart | | **Not checked**; no fault slows a link |
+
+Each run has faults for 240 s. All but 901 have machines, and all but 925 have TLS. The code is named by the findings that it has fixed.
+
+| Seed | Code | Groups | Faults | Violations | Checks |
+|---|---|---|---|---|---|
+| 901 | `1675f8b2`, the earlier recorder | 4 of 4 | 35 | 0 | 82,258 |
+| 902 | `1675f8b2` | 3 of 4 | 42 | 10 of finding 1; 74 of the recorder | 132,914 |
+| 903 | The same; crowds. A first start had an invalid group size | 3 of 5+2 | 30 | 13 of finding 3; 10 of finding 8; 1 of the recorder | 257,474 |
+| 904 | The same; outages of groups | 4 of 4 | 16 | 2 of finding 7; 244 of the recorder. Its totals showed finding 2 | 228,781 |
+| 905 | 1 | 2 of 5 | 42 | 4 of finding 7; 1 of the recorder | 266,947 |
+| 906 | 1, 2; outages of groups, crowds | 4 of 4 | 14 | 1 of the recorder | 225,633 |
+| 907 | The same | 3 of 6+2 | 44 | 0 | 238,611 |
+| 908 | 1 to 4; partitions and pauses | 3 of 4 | 25 | 8 of the recorder | 204,189 |
+| 909 | The same; crowds | 3 of 5+2 | 61 | 1 of finding 5 | 239,277 |
+| 910 | `de0b8713`; crowds | 4 of 4 | 47 | 2 of finding 5 | 216,758 |
+| 911 | The same; power losses | 3 of 3 | 4 | 2 of finding 6, which ended its faults | 117,269 |
+| 912 | `dfce0cc0`, 1 to 5; crowds | 4 of 4 | 23 | 0 | 186,028 |
+| 913 | The same; power losses and bursts | 3 of 5 | 56 | 0 | 148,078 |
+| 914 | The same; crowds | 3 of 5+2 | 33 | 0 | 173,275 |
+| 921 | **`2b871327`, after the last fix** | 3 of 4 | 44 | 0 | 107,129 |
+| 922 | The same; crowds | 3 of 5+2 | 38 | 0 | 99,200 |
+| 923 | The same; outages of groups, crowds | 4 of 4 | 20 | 1 lookup took over 1 s, while the host's load made 1 s the median | 103,091 |
+| 924 | The same | 2 of 8 | 22 | 2 of finding 9 | 187,987 |
+| 925 | The same; outages of groups, Varnish | 4 of 4 | 17 | 4 of finding 10; 34 of finding 11; 2 lookups took over 1 s after a machine's death | 274,865 |
+
+No run had a wrong byte, a lost title or position, media or a start after a revocation, or an unexcused stall. `mutate` detects all 40 falsifications in the record of seed 906.
+The simulator passed 100 new seeds each with `--moves`, `--shards` and `--rollbacks` after finding 1, and 20 with `--shards` after finding 5.
+
+| | Finding | State |
+|---|---|---|
+| 1 | [A node without the grant counted up to 10 s too much](bugs/positions-node-without-the-grant.md) | Fixed |
+| 2 | [A move from a lost group lost a stream's first seconds](bugs/viewing-time-lost-with-a-group.md) | Fixed; a limit remains |
+| 3 | A delayed stop ended a restarted stream; the file of finding 1 | Fixed |
+| 4 | A gateway never reset its abandoned connections; the same file | Fixed |
+| 5 | [A list had a stopped stream as playing](bugs/shards-outdated-copy-lists-stopped-stream.md) | Fixed while its group is available |
+| 6 | [A new group of three stayed unavailable](bugs/cluster-new-group-of-three-stays-unavailable.md) | Open, with a test |
+| 7 | A head-end signs with its own copy of the catalog, so a ticket from just after a new window lacks its end: 22 of 36 did at once, and none of 36 after 0.3 s. Like an earlier stream, it needs a head-end to end on time | Open |
+| 8 | Lists failed for 0.6 s while the shards moved to a new group, just after the faults of two machines | Not traced |
+| 9 | `max_streams` was still exceeded after 2 s, twice, in a cluster that went from two groups to one and back while a machine restarted | Open, not traced, without a test |
+| 10 | The active list had a revoked stream as `paused` with `is_stale` while its group was cut off; the file of finding 5 | Open, without a test |
+| 11 | A removal failed, and the drain was cancelled. The group then refused its streams' calls for 27 s, which fits the export's `kFreezeTimeout` of 30 s | Open, without a test |
+
+Findings 9 to 11 came after the last change of code.
+
+**Changes of the checker, each after a failed run.** None has had a second reader.
+
+- The new rights client had three errors: it did not expect 401 after a hard end, signed ends that had passed, and left a paused playback at the end.
+- A window's end now allows a player's buffer, as the guide says, instead of nothing. That hides finding 7 while a head-end runs.
+- A viewing report may fail while the shards move.
+- An existing rule now permits `is_stale` from a head-end that was cut off from etcd while the stream's group was added.

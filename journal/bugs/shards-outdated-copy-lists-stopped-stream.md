@@ -10,3 +10,9 @@ which the list took for the lack of an answer.
 **What is inferred.** How the outdated copy came back into memory is not known. Synced writes and imports do not read the archive, so either can do it. A drain and a removal alone did not reproduce it, in four runs.
 
 **Test.** `MovingStreamTest.ACopyFromBeforeTheMoveDoesNotListAStoppedStreamAsActive` writes such a copy, and got the same entry before the fix.
+
+## What remains
+
+In seed 925, after that fix, the list had a stream as `paused` with `is_stale` 63 s after its revocation, while its group was cut off. A lookup at that time, which reads the archive, said `revoked`.
+The copy was from just before another group had been cut off, and that group had since been drained and removed. So a shard's move is the likely source: `StoreImportedRecords` puts a copy that is not final
+into memory without reading the archive. Merging the archived copy there, as deferred writes do, should remove the cause. That has not been tried, and has no test.
