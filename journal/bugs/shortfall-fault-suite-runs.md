@@ -108,3 +108,14 @@ On baf9b94, also idle and with TLS, the suite passed 65 of 65 again. So did one 
 `cpu_shortfall`, `stalls_outlast_shortfall`, both downlink files, `premiere`, `premiere_then_kill` and `premiere_with_skip`.
 
 **Cost.** None: this file only records runs.
+
+## 0.4
+
+All 72 files ran with TLS at `34dde5d2`, each on cores of its own, while builds and the history recorder used the rest of the host. **68 passed.**
+
+| File | Failure |
+|---|---|
+| `small_units_fast_ramp` | Starts took 1.06 s against 0.25 s. It is [a regression](starts-slower-on-full-links.md) |
+| `slow_viewers_in_phase` | The load program [crashed after the run's end](load-downlink-freed-before-renewal.md), which is fixed |
+| `power_loss_during_ingest` | 292 unexcused stalls, 524 buffer overruns, and 335 revocations against 400. The viewers' own timers were up to 0.99 s late. No title, position or revocation was lost |
+| `dead_and_slow_node` | One library viewer got a unit 3 ms late, beside a dead and a throttled node of 10+2. Its timers were up to 0.10 s late |
