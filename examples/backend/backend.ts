@@ -51,7 +51,9 @@ async function callHeadend<Data>(sendRequest: () => Promise<Answer<Data>>): Prom
 
 async function listCatalog(account: string, after: string): Promise<object> {
   const [page, positions] = await Promise.all([
-    callHeadend(() => headend.GET("/v1/titles", { params: { query: { after, limit: 100, brief: true, available: true } } })),
+    callHeadend(() =>
+      headend.GET("/v1/titles", { params: { query: { after, limit: 100, brief: true, available: true } } }),
+    ),
     callHeadend(() => headend.GET("/v1/accounts/{account}/positions", { params: { path: { account } } })),
   ]);
   const positionsByTitle = new Map(positions.streams?.map((stream) => [stream.title, stream.position_s]));

@@ -59,6 +59,8 @@ TEST(KeyRingTest, AFileWithoutAPasswordForEtcdHasOneThatARotationReplaces) {
 
 TEST(KeyRingTest, ParseNamesTheDefect) {
   const auto get_error = [](const std::string& text) { return KeyRing::Parse(text).error().message; };
+  EXPECT_EQ(get_error(R"({"format_version": 1, "active_key_id": 1e30, "keys": []})"),
+            "invalid key file: a key id is not a 32-bit unsigned integer");
   EXPECT_THAT(get_error("{"), testing::HasSubstr("not valid JSON"));
   EXPECT_THAT(get_error(R"({"format_version": 2})"), testing::HasSubstr("version 2"));
   EXPECT_THAT(get_error(KeyRing{"id", 1, {{1, {"short"}}}}.Serialize()), testing::HasSubstr("32 or more bytes"));

@@ -9,6 +9,7 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -118,6 +119,15 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
     if (json.at("format_version") != kFormatVersion) {
       return MakeError(ErrorCode::kInvalidArgument, "the key file has format version {}; this release reads version {}",
                        json.at("format_version").dump(), kFormatVersion);
+    }
+    // The conversion of any other number would truncate it, or be undefined.
+    const auto is_key_id = [](const nlohmann::json& value) {
+      return value.is_number_unsigned() && std::in_range<uint32_t>(value.get<uint64_t>());
+    };
+    const auto has_key_id = [&is_key_id](const nlohmann::json& entry) { return is_key_id(entry.at("id")); };
+    if (!is_key_id(json.at("active_key_id")) ||
+        !std::all_of(json.at("keys").begin(), json.at("keys").end(), has_key_id)) {
+      return MakeError(ErrorCode::kInvalidArgument, "invalid key file: a key id is not a 32-bit unsigned integer");
     }
     KeyRing ring{.cluster_id = json.at("cluster_id"), .active_key_id = json.at("active_key_id")};
     if (json.value("is_for_gateways", false)) ring.scope = KeyScope::kGateway;

@@ -155,7 +155,11 @@ def test_replaced_node_keeps_its_files_until_it_is_reassigned(start_cluster: Sta
     assert list_replica_files(old_holder) == old_files
 
     wait_for_full_redundancy(cluster, destroy_node(cluster, 0, 1))
-    assert [path.name for path in list_replica_files(old_holder)] == ["0-1" + path.name[3:] for path in old_files]
+    expected_names = ["0-1" + path.name[3:] for path in old_files]
+    wait_until(
+        lambda: [path.name for path in list_replica_files(old_holder)] == expected_names,
+        "the node has only its new slot's files",
+    )
     cluster.kill_node(0, 2)
     assert cluster.export_title("film") == film.read_bytes()
 
