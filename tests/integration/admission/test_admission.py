@@ -102,6 +102,9 @@ def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_resta
     playback = cluster.play("film", "--from", 40)
     playback.wait_for_unit(20)
     grants = fill_cluster(backend)
+    # A burst of admissions can be refused before the group is full.
+    playback.wait_for_unit(playback.unit_indexes[-1] + 1)
+    grants += fill_cluster(backend)
     assert 10 <= len(grants) <= 50
 
     cluster.kill_all("headends")
