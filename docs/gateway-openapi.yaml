@@ -2,15 +2,19 @@ openapi: 3.1.0
 info:
   title: Stripecast gateway API
   version: "1"
-  description: The signed token in a path is the credential of that request, which `security` cannot express. See players.md.
+  description: |
+    The signed token in a path is the credential of that request, which `security` cannot express. See players.md.
+
+    Omit a field or query parameter that has no value. One that is null, empty or repeated gets status 400. Unknown query
+    parameters are ignored.
 servers:
   - url: http://127.0.0.1:7420
 paths:
   /links/{token}/titles:
     parameters:
       - &token {name: token, in: path, required: true, schema: {type: string}}
-      - {name: after, in: query, schema: {type: string}, description: The `next_after` of the previous page.}
-      - {name: search, in: query, schema: {type: string}, description: As for `GET /v1/titles`. A link for one title ignores it.}
+      - {name: after, in: query, allowEmptyValue: true, schema: {type: string}, description: The `next_after` of the previous page.}
+      - {name: search, in: query, allowEmptyValue: true, schema: {type: string}, description: As for `GET /v1/titles`. A link for one title ignores it.}
       - {name: order, in: query, schema: {enum: [natural]}, description: Likewise.}
     get:
       operationId: listLinkTitles
@@ -136,6 +140,7 @@ paths:
       - {name: delivery, in: query, description: Reserves the whole rate of a direct playback at this gateway., schema: {enum: [gateway]}}
       - name: CMCD
         in: query
+        allowEmptyValue: true
         schema: {type: string, examples: ["bl=21300,bs,pr=1.5,su"]}
         description: Or the headers `CMCD-Request` and `CMCD-Status`. For a video segment, these keys give [a position and waits](players.md#players-with-cmcd).
     get:

@@ -7,6 +7,9 @@ info:
     `unavailable` or `timeout`, preferably on another head-end. Ids are 16 hexadecimal digits. A request body is a JSON
     object of at most 1 MiB and 32 levels. An `admin` token is valid for every call.
 
+    Omit a field or query parameter that has no value. One that is null, empty or repeated gets status 400, and so does a
+    boolean other than `true` or `false`.
+
     What has `x-internal` is only for the gateways, the CLI and the viewer library. Generate a client without it, as
     `examples/backend` does.
 servers:
@@ -221,7 +224,7 @@ paths:
         - {name: to, in: query, description: The last day; by default today., schema: {type: string, format: date}}
         - {name: title, in: query, description: Only this title. It may be deleted., schema: {type: string}}
         - {name: account, in: query, description: Only this account., schema: {type: string}}
-        - {name: after, in: query, description: The previous page's `next_after`., schema: {type: string}}
+        - {name: after, in: query, allowEmptyValue: true, description: The previous page's `next_after`., schema: {type: string}}
       responses:
         "200":
           description: About 10,000 records at most, in no particular order.
@@ -596,13 +599,14 @@ paths:
       operationId: listTitles
       summary: List or search titles, by default in the byte order of their names
       parameters:
-        - {name: after, in: query, description: The `next_after` of the previous page., schema: {type: string}}
+        - {name: after, in: query, allowEmptyValue: true, description: The `next_after` of the previous page., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: prepared, in: query, schema: {type: boolean}, description: Only titles that are prepared for an audience.}
         - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
         - {name: available, in: query, description: Only titles within their availability windows., schema: {type: boolean}}
         - name: search
           in: query
+          allowEmptyValue: true
           schema: {type: string}
           description: >-
             Only names that contain each of these words, whatever their case and accents, in natural order. One request

@@ -174,17 +174,21 @@ void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const P
 }  // namespace
 
 void AddLinkRoutes(HttpServer& server, RouteContext context) {
-  const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
+  const auto add_route = [&](const std::string& method, std::string_view path, auto handler,
+                             std::vector<QueryParameter> parameters = {}) {
     const auto authorize_call = [context, handler, is_download = method == "GET"](const PlayerCall& call) {
       const auto link = VerifyLinkToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!link) return call.Fail(ForwardError(link));
       if (is_download) call.ChargeReplyTo(context.response_budget, link->link_id(), StreamId{});
       context.shards.PostTask(link->link_id(), [=](Shard& shard) { handler(shard, call, *link); });
     };
-    AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), authorize_call);
+    AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), std::move(parameters),
+                   authorize_call);
   };
-  add_route("GET", "titles", ListTitles);
-  add_route("GET", "poster", std::bind_front(SendPoster, std::make_shared<PosterCache>()));
+  add_route("GET", "titles", ListTitles,
+            {QueryParameter::MakePossiblyEmpty("after"), QueryParameter::MakePossiblyEmpty("search"),
+             QueryParameter::MakeChoice("order", {"natural"})});
+  add_route("GET", "poster", std::bind_front(SendPoster, std::make_shared<PosterCache>()), {"title", "id"});
   add_route("POST", "playbacks", StartPlayback);
   add_route("GET", kHlsFileName, std::bind_front(StartPlaybackWithManifest, kHlsFileName));
   add_route("GET", kDashFileName, std::bind_front(StartPlaybackWithManifest, kDashFileName));

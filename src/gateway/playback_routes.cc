@@ -57,7 +57,7 @@ void ReportPosition(const PlayerCall& call, const proto::PlaybackClaims& claims,
                                "the field \"state\" must be playing, seeking, stalled, paused or stopped"));
   }
   std::optional<uint64_t> sequence;
-  if (!body->value("sequence", Json()).is_null()) {
+  if (body->contains("sequence")) {
     const auto field = GetJsonField<int64_t>(*body, "sequence");
     if (!field || *field < 0) {
       return call.Fail(
@@ -114,7 +114,8 @@ void AddPlaybackRoute(HttpServer& server, RouteContext context, const std::strin
       handler(shard, call, claims, shard.playbacks.GetPlayback(claims));
     });
   };
-  AddPlayerRoute(server, context.runtime, method, pattern, authorize_call);
+  AddPlayerRoute(server, context.runtime, method, pattern, {QueryParameter::MakeChoice("delivery", {"gateway"})},
+                 authorize_call);
 }
 
 void AddPlaybackRoutes(HttpServer& server, RouteContext context) {

@@ -115,10 +115,12 @@ void PlayerCall::SendResponse(HttpResponse response) const {
 }
 
 void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
-                    const std::function<void(const PlayerCall&)>& handler) {
+                    std::vector<QueryParameter> parameters, const std::function<void(const PlayerCall&)>& handler) {
   const PlayerCall::Counters counters(runtime.metrics);
-  server.AddRoute(method, pattern, [=](HttpRequest request, HttpResponder respond) {
-    handler(PlayerCall(runtime.loop, std::move(request), std::move(respond), counters));
+  server.AddRoute(method, pattern, [=, parameters = std::move(parameters)](HttpRequest request, HttpResponder respond) {
+    const Result<> checked = CheckQueryParameters(request.target, parameters, UnknownKeys::kIgnore);
+    const PlayerCall call(runtime.loop, std::move(request), std::move(respond), counters);
+    checked ? handler(call) : call.Fail(ForwardError(checked));
   });
   server.AddRoute("OPTIONS", pattern, [](HttpRequest request, HttpResponder respond) {
     const std::string& names = request.headers["access-control-request-headers"];

@@ -5,6 +5,7 @@
 #include "gateway/file_response.h"
 #include "gateway/playback/retryable.h"
 #include "gateway/response_budget.h"
+#include "protocol/query_parameters.h"
 
 namespace stripecast {
 
@@ -62,8 +63,9 @@ class PlayerCall {
   std::shared_ptr<State> state_;
 };
 
-// Adds a route and the answer to its CORS preflight.
+// Adds a route and the answer to its CORS preflight. It ignores any query parameter that is not in `parameters`,
+// because players and CDNs add their own.
 void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
-                    const std::function<void(const PlayerCall&)>& handler);
+                    std::vector<QueryParameter> parameters, const std::function<void(const PlayerCall&)>& handler);
 
 }  // namespace stripecast

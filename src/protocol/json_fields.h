@@ -9,9 +9,13 @@
 
 namespace stripecast {
 
-// Parses a request body in bounded time. An empty `text` is an empty object. Anything but an object whose keys are all
-// in `known_fields` is kInvalidArgument.
+// Parses a request body in linear time. An empty `text` is an empty object. Anything but an object whose keys are all
+// in `known_fields` is kInvalidArgument. So is a field that is repeated, null or an empty text: a caller that lacks a
+// value sends those, and taking them for an absent restriction would grant more than it asked for.
 Result<Json> ParseJsonObject(std::string_view text, const std::vector<std::string>& known_fields);
+
+// Makes a request body of `object`, in which null and an empty text stand for an absent field, as in a message.
+void EraseFieldsWithoutValue(Json& object);
 
 // Fails with kInvalidArgument unless `name` is in `known_names`. `kind` is what the message calls it, such as "field".
 Result<> CheckKnownName(std::string_view kind, const std::string& name, std::span<const std::string> known_names);

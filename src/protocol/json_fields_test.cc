@@ -21,7 +21,20 @@ TEST(JsonFieldTest, RejectsUnknownFieldsAndOversizedDocuments) {
   EXPECT_THAT(get_error(R"({"Title": "dune"})"),
               testing::HasSubstr(R"(unknown field "Title"; this request accepts title)"));
   EXPECT_THAT(get_error(std::string(100, '[')), testing::HasSubstr("32 levels"));
-  EXPECT_THAT(get_error(Json({{"title", std::vector(100'000, Json::object())}}).dump()), testing::HasSubstr("tokens"));
+}
+
+TEST(JsonFieldTest, AcceptsAnyNumberOfValues) {
+  const Json object = {{"tracks", std::vector(100'000, Json::object())}};
+  EXPECT_EQ(ParseJsonObject(object.dump(), {"tracks"}), object);
+}
+
+TEST(JsonFieldTest, RejectsNullEmptyAndRepeatedFields) {
+  const auto get_error = [](const std::string& text) { return ParseJsonObject(text, {"a"}).error().message; };
+  EXPECT_THAT(get_error(R"({"a": null})"), testing::HasSubstr(R"("a" is null)"));
+  EXPECT_THAT(get_error(R"({"a": ""})"), testing::HasSubstr(R"("a" is empty)"));
+  EXPECT_THAT(get_error(R"({"a": "x", "\u0061": "y"})"), testing::HasSubstr(R"("a" is repeated)"));
+  EXPECT_THAT(get_error(R"({"a": [{"b": 1, "b": 2}]})"), testing::HasSubstr(R"("b" is repeated)"));
+  EXPECT_TRUE(ParseJsonObject(R"({"a": [{"a": null}, {"a": ""}]})", {"a"}));
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ class InputPacer;
 
 // Of viewers' connections and of RPC. It is raised only by a change that old peers cannot ignore, and a connection's
 // first message carries it.
-constexpr uint32_t kProtocolVersion = 4;
+constexpr uint32_t kProtocolVersion = 5;
 
 // Returns an error that names both versions and the side to upgrade, unless `client_version` is kProtocolVersion.
 Result<> CheckProtocolVersion(uint32_t client_version);

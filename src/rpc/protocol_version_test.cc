@@ -29,11 +29,11 @@ TEST(ProtocolVersionTest, RpcServerRefusesAClientOfVersionThree) {
   Channel channel(client_process.runtime().loop, client_process.runtime().transport.Connect("server:1"));
   channel.SetHandler(recorder, {});
   proto::RpcHello hello;
-  hello.set_protocol_version(3);
+  hello.set_protocol_version(4);
   hello.set_token(IssueToken(keys, Role::kIngest));
   channel.Send(hello);
   world.RunFor(1s);
-  EXPECT_THAT(recorder.error_message, testing::ContainsRegex("protocol version 3.* 4; upgrade the client"));
+  EXPECT_THAT(recorder.error_message, testing::ContainsRegex("protocol version 4.* 5; upgrade the client"));
 }
 
 }  // namespace

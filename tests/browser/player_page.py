@@ -46,7 +46,7 @@ class PlayerPage:
 
     def __init__(self, browser: WebDriver, cluster: LocalCluster, engine: str, *url_flags: str) -> None:
         self.browser = browser
-        browser.get(issue_url(cluster, "--page", *url_flags))
+        browser.get(issue_url(cluster, "--page", "--all-titles", *url_flags))
         card = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#titles button"), "the catalog loads")[0]
         assert card.text.startswith(TITLE)
         browser.execute_script(f"document.getElementById('format').value = '{engine}';" + MONITOR_SCRIPT)

@@ -139,7 +139,7 @@ def test_encrypted_title_plays_with_its_key(cluster: LocalCluster, browser: WebD
     assert cluster.export_title("encrypted") == source.read_bytes()
     playlist = HlsClient(cluster, issue_url(cluster, "encrypted")).fetch_body("0/0/playlist.m3u8").decode()
     assert "METHOD=SAMPLE-AES-CTR" in playlist and f"KEYID=0x{'11' * 16}" in playlist
-    browser.get(issue_url(cluster, "--page"))
+    browser.get(issue_url(cluster, "--page", "--all-titles"))
     script = """
     const player = dashjs.MediaPlayer().create();
     player.setProtectionData({"org.w3.clearkey": {clearkeys: {EREREREREREREREREREREQ: "IiIiIiIiIiIiIiIiIiIiIg"}}});

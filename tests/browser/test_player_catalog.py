@@ -26,7 +26,7 @@ def test_lists_and_filters_every_title(
     for path in paths:
         path.write_bytes(make_film(2, 0.1).read_bytes())
     cluster.run("ingest", *paths)
-    url = issue_url(cluster, "--page")
+    url = issue_url(cluster, "--page", "--all-titles")
     cluster.kill_all("headends")
     browser.get(url)
     wait_until(lambda: "tries again" in browser.find_element(By.ID, "messages").text, "the outage is reported")
@@ -60,7 +60,7 @@ def test_double_click_plays_the_card_of_its_first_click(
         path.write_bytes(make_film(16, 0.1).read_bytes())
     cluster.run("ingest", *paths)
     browser.set_window_size(500, 1000)
-    browser.get(issue_url(cluster, "--page"))
+    browser.get(issue_url(cluster, "--page", "--all-titles"))
     card = wait_until(lambda: browser.find_elements(By.XPATH, "//button[strong='Episode 30']"), "the cards load")[0]
     browser.execute_script(
         "scrollTo(0, document.body.scrollHeight); window.startCount = 0; const send = fetch;"

@@ -98,7 +98,7 @@ def test_page_plays_without_site_storage(cluster, browser, tmp_path):
 
 def test_slow_start_shows_a_message_that_escape_dismisses(cluster, browser, tmp_path):
     ingest_film(cluster, tmp_path)
-    browser.get(issue_url(cluster, "--page"))
+    browser.get(issue_url(cluster, "--page", "--all-titles"))
     card = wait_until(lambda: browser.find_elements("css selector", "#titles button"), "the catalog loads")[0]
     cluster.signal_process("headend-0", signal.SIGSTOP)
     try:
@@ -115,7 +115,7 @@ def test_slow_start_shows_a_message_that_escape_dismisses(cluster, browser, tmp_
 def test_limit_of_link_is_named(start_cluster, browser, tmp_path):
     cluster = start_cluster({"gateway.max_playbacks_per_url": 1})
     ingest_film(cluster, tmp_path)
-    url = issue_url(cluster, "--page")
+    url = issue_url(cluster, "--page", "--all-titles")
     click_first_card(browser, url)
     wait_until(lambda: browser.execute_script("return video.currentTime > 0.5"), "the first tab plays")
     browser.execute_script("video.pause(); localStorage.clear(); Storage.prototype.setItem = () => {}")

@@ -36,7 +36,7 @@ def test_page_shows_previews_over_its_seek_bar(
     cluster: LocalCluster, browser: Chrome, engine: str, tmp_path: Path
 ) -> None:
     cluster.run("ingest", encode_clock_film(tmp_path / "plain.mp4", 6))
-    browser.get(issue_url(cluster, "--page"))
+    browser.get(issue_url(cluster, "--page", "--all-titles"))
     page = ScriptedPage(browser)
     page.wait_for_condition("document.querySelector('#titles img')?.naturalHeight === 96")
     page.select_title("film", engine)

@@ -30,7 +30,7 @@ def test_master_from_a_bucket_plays_with_thumbnails_and_is_reported(
     job = wait_for_job(cluster, create_job(cluster, "film", f"s3://{BUCKET}/master.mov", encode=True, thumbnails=True))
     assert job["state"] == "succeeded", job
 
-    browser.get(issue_url(cluster, "--page"))
+    browser.get(issue_url(cluster, "--page", "--all-titles"))
     page = ScriptedPage(browser)
     page.select_title("film", "hls")
     page.wait_for_condition("video.currentTime > 3 && video.videoHeight === 90 && position.checkVisibility()", 60)

@@ -37,9 +37,9 @@ class ScriptedPage:
 
 @contextlib.contextmanager
 def open_page(cluster, *url_options):
-    """Yields the page of `stripecast url --page`."""
+    """Yields the page of `stripecast url --page --all-titles`."""
     options = ChromeOptions()
     options.arguments.extend(CHROMIUM_FLAGS.split())
     with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as browser:
-        browser.get(cluster.run("url", "--page", *url_options).stdout.strip())
+        browser.get(cluster.run("url", "--page", "--all-titles", *url_options).stdout.strip())
         yield ScriptedPage(browser)

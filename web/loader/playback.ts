@@ -16,7 +16,7 @@ export interface PlaybackOptions {
   /** Required if the link is for all titles. */
   title?: string;
   /** Resumes this stream at its stored position. */
-  streamId?: string;
+  streamId?: string | null;
   /** If that stream is revoked, starts a new one at its position. */
   replacesRevokedStream?: boolean;
   /** If that stream's exact position is only in a group that is down, resumes up to about 30 s earlier. */
@@ -145,7 +145,7 @@ export async function openPlayback(signedUrl: string, options: PlaybackOptions):
   const gateways = new GatewayClient(signedUrl, options.gateways ?? []);
   const info = await gateways.openPlayback({
     title: options.title,
-    stream_id: options.streamId,
+    stream_id: options.streamId ?? undefined,
     replaces_revoked_stream: options.replacesRevokedStream,
     allow_stale_position: options.allowsStalePosition,
     delivery: options.delivery ?? "direct",

@@ -39,5 +39,5 @@ async function loadCatalog(): Promise<void> {
 
 cancelDisplacedClicks();
 window.addEventListener("hashchange", () => location.reload());
-if (location.hash === "") messageBox.showMessage("This page needs a signed URL, which `stripecast url --page` prints.");
+if (location.hash === "") messageBox.showMessage("This page needs a signed URL, which `stripecast url --page TITLE` prints.");
 else loadCatalog().catch(showFailure);

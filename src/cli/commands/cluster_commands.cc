@@ -87,9 +87,9 @@ class UpCommand {
         {{"directory", directory.path()}, {"headends", config.headends}, {"gateway", config.gateway}},
         fmt::format("The cluster is ready: {}{} x {} nodes and {} spare; head-end {}\n"
                     "  export STRIPECAST_CLUSTER={}\n"
-                    "  stripecast ingest FILE    saves a title\n"
-                    "  stripecast url --page     prints the URL of the player\n"
-                    "  stripecast dashboard      prints the URL of the dashboard\n{}",
+                    "  stripecast ingest FILE               saves a title\n"
+                    "  stripecast url --page --all-titles   prints the URL of the player\n"
+                    "  stripecast dashboard                 prints the URL of the dashboard\n{}",
                     earlier_nodes, topology.group_count - topology.earlier_group_count, topology.group_size,
                     topology.spare_count, config.headends.front(), directory.path().string(),
                     is_detached_ ? "Stop it with `stripecast cluster down " + path_ + "`." : "Stop it with Ctrl-C."));

@@ -7,9 +7,12 @@ namespace {
 
 struct UrlCommand {
   void AddOptions(CLI::App& app) {
-    AddTitleArgument(app, title, "The title's name; without it, --page opens the whole catalog");
+    auto* title_option = AddTitleArgument(app, title);
     auto* dash = app.add_flag("--dash", is_dash, "A DASH manifest instead of an HLS playlist");
-    app.add_flag("--page", is_page, "The web player instead of an HLS playlist")->excludes(dash);
+    auto* page = app.add_flag("--page", is_page, "The web player instead of an HLS playlist")->excludes(dash);
+    app.add_flag("--all-titles", permits_all_titles, "A page that permits the whole catalog")
+        ->needs(page)
+        ->excludes(title_option);
     app.add_flag("--cdn", is_cdn, "A URL whose media an HTTP cache may store for all viewers");
     app.add_flag("--download", is_download,
                  "A URL that uses only spare capacity, and no stream of the account's limit");
@@ -26,13 +29,13 @@ struct UrlCommand {
   }
 
   void Run(CommandContext& context) const {
-    if (title.empty() && !is_page) throw CLI::RequiredError("TITLE or --page");
+    if (title.empty() && !permits_all_titles) throw CLI::RequiredError("TITLE or --page --all-titles");
     ClientSession& session = context.OpenSession(Role::kBackend);
     const std::string gateway = context.LoadConfig().gateway;
     if (gateway.empty()) ThrowError("no gateway is configured: pass --gateway URL");
 
     Json body = {{"account", account}, {"max_streams", max_streams}};
-    body.update(title.empty() ? Json{{"all_titles", true}} : Json{{"title", title}});
+    body.update(permits_all_titles ? Json{{"all_titles", true}} : Json{{"title", title}});
     if (is_cdn) body["cdn"] = true;
     if (is_download) body["download"] = true;
     if (end_unix_s != 0) body["end_unix_s"] = end_unix_s;
@@ -52,6 +55,7 @@ struct UrlCommand {
   bool is_download = false;
   bool is_dash = false;
   bool is_page = false;
+  bool permits_all_titles = false;
   bool is_cdn = false;
 };
 

@@ -44,7 +44,6 @@ void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Duration 
                              Completion<proto::IngestGrant> done) {
   Json body = ConvertMessageToJson(request);
   body.erase("name");
-  if (!request.has_retried_publish()) body.erase("retried_publish");
   CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body), timeout}, std::move(done));
 }
 
@@ -78,8 +77,8 @@ void CatalogApi::RemoveTracks(const std::string& name, const proto::RemoveTracks
 
 void CatalogApi::SearchTitles(const std::string& text, const std::string& order, const std::string& after,
                               uint32_t limit, Completion<proto::TitlePage> done) {
-  const std::string query = fmt::format("&limit={}&brief=true&available=true&search={}&order={}", limit,
-                                        EncodeUrlComponent(text), EncodeUrlComponent(order));
+  std::string query = fmt::format("&limit={}&brief=true&available=true&search={}", limit, EncodeUrlComponent(text));
+  if (!order.empty()) query += "&order=" + EncodeUrlComponent(order);
   CallApi(client_, MakePageRequest(after, query), std::move(done));
 }
 

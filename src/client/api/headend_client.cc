@@ -5,6 +5,8 @@
 #include <optional>
 #include <set>
 
+#include "protocol/json_fields.h"
+
 namespace stripecast {
 namespace {
 
@@ -32,6 +34,7 @@ class HeadendClientImpl final : public HeadendClient {
   }
 
   void Call(ApiRequest request, Callback<ApiResult> done) override {
+    EraseFieldsWithoutValue(request.body);
     if (request.is_command) return CallWithCommandNumber(std::move(request), std::move(done));
     const uint64_t id = ++last_call_id_;
     PendingCall& call = calls_[id];

@@ -22,11 +22,8 @@ Result<> AuthorizeRequest(const KeyRing& keys, const HttpRequest& request, Role 
 }
 
 Result<Json> ParseInputs(const HttpRequest& request, const ApiEndpoint& endpoint) {
-  for (const auto& [name, value] : request.parameters) {
-    if (endpoint.pattern.contains("{" + name + "}")) continue;
-    if (const auto known = CheckKnownName("query parameter", name, endpoint.query_parameters); !known)
-      return ForwardError(known);
-  }
+  const Result<> checked = CheckQueryParameters(request.target, endpoint.query_parameters, UnknownKeys::kReject);
+  if (!checked) return ForwardError(checked);
   return ParseJsonObject(request.body, endpoint.body_fields);
 }
 

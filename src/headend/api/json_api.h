@@ -11,6 +11,7 @@
 #include "headend/api/load_shedder.h"
 #include "io/http/http.h"
 #include "protocol/json_fields.h"
+#include "protocol/query_parameters.h"
 
 namespace stripecast {
 
@@ -18,7 +19,7 @@ namespace stripecast {
 // ignoring a misspelled restriction would grant more than the caller asked for.
 struct ApiEndpoint {
   // NOLINTNEXTLINE(*-explicit-*): most routes have only a path.
-  ApiEndpoint(const char* path, std::vector<std::string> fields = {}, std::vector<std::string> parameters = {},
+  ApiEndpoint(const char* path, std::vector<std::string> fields = {}, std::vector<QueryParameter> parameters = {},
               RequestPriority request_priority = RequestPriority::kAdmitted)
       : pattern(path),
         body_fields(std::move(fields)),
@@ -27,7 +28,7 @@ struct ApiEndpoint {
 
   std::string pattern;
   std::vector<std::string> body_fields;
-  std::vector<std::string> query_parameters;
+  std::vector<QueryParameter> query_parameters;
   RequestPriority priority;
 };
 
@@ -38,7 +39,7 @@ class ApiCall {
 
   // Always an object; an empty body is an empty object.
   [[nodiscard]] const Json& body() const;
-  // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
+  // Returns a {placeholder} of the route or a query parameter; empty if it is absent (see QueryParameter).
   [[nodiscard]] std::string GetParameter(std::string_view name) const;
   template <typename T>
   [[nodiscard]] Result<T> GetField(const std::string& key, std::optional<T> default_value = std::nullopt) const {

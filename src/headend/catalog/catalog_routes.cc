@@ -68,20 +68,28 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
 CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector, CommandOrder& commands)
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("GET",
-               {"/v1/titles", {}, {"after", "limit", "damaged", "prepared", "search", "order", "brief", "available"}},
-               Role::kAny, [this](const ApiCall& call) {
-                 const bool is_damaged_only = call.GetParameter("damaged") == "true";
-                 MakeReadRoute(ListTitles, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
-               });
-  api.AddRoute(
-      "GET", {"/v1/titles/{name}", {}, {"confirmed", "cached", "replicas"}}, Role::kAny, [this](const ApiCall& call) {
-        if (call.GetParameter("cached") == "true") {
-          if (auto location = HandleLocate(context_, call)) return call.Reply(std::move(*location));
-        }
-        const bool is_confirmed = call.GetParameter("confirmed") == "true";
-        MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
-      });
+  const std::vector<QueryParameter> listing_parameters = {QueryParameter::MakePossiblyEmpty("after"),
+                                                          QueryParameter::MakePossiblyEmpty("search"),
+                                                          "limit",
+                                                          "order",
+                                                          QueryParameter::MakeBoolean("damaged"),
+                                                          QueryParameter::MakeBoolean("prepared"),
+                                                          QueryParameter::MakeBoolean("brief"),
+                                                          QueryParameter::MakeBoolean("available")};
+  const std::vector<QueryParameter> lookup_parameters = {QueryParameter::MakeBoolean("confirmed"),
+                                                         QueryParameter::MakeBoolean("cached"),
+                                                         QueryParameter::MakeBoolean("replicas")};
+  api.AddRoute("GET", {"/v1/titles", {}, listing_parameters}, Role::kAny, [this](const ApiCall& call) {
+    const bool is_damaged_only = call.GetParameter("damaged") == "true";
+    MakeReadRoute(ListTitles, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
+  });
+  api.AddRoute("GET", {"/v1/titles/{name}", {}, lookup_parameters}, Role::kAny, [this](const ApiCall& call) {
+    if (call.GetParameter("cached") == "true") {
+      if (auto location = HandleLocate(context_, call)) return call.Reply(std::move(*location));
+    }
+    const bool is_confirmed = call.GetParameter("confirmed") == "true";
+    MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
+  });
   for (const auto& [path, detail_kind] : {std::pair("/v1/titles/{name}/chapters", proto::TrackInfo::CHAPTERS),
                                           std::pair("/v1/titles/{name}/poster", proto::TrackInfo::POSTER),
                                           std::pair("/v1/titles/{name}/metadata", proto::TrackInfo::METADATA)}) {

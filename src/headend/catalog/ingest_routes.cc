@@ -114,15 +114,16 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
       endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish") || endpoint.pattern == "/track-removals";
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
-    if (!call.GetParameter("job_id").empty()) return job_publications_.AddTask(PublishForJob(call));
+    if (!call.GetParameter("job_id").empty() || !call.GetParameter("lease_id").empty())
+      return job_publications_.AddTask(PublishForJob(call));
     EditTitle(call, handler, changes_version);
   });
 }
 
 Task<> IngestRoutes::PublishForJob(ApiCall call) {
   uint64_t lease_id = 0;
-  if (!absl::SimpleAtoi(call.GetParameter("lease_id"), &lease_id)) {
-    call.Fail(MakeError(ErrorCode::kInvalidArgument, "the parameter \"lease_id\" must be a positive integer"));
+  if (call.GetParameter("job_id").empty() || !absl::SimpleAtoi(call.GetParameter("lease_id"), &lease_id)) {
+    call.Fail(MakeError(ErrorCode::kInvalidArgument, R"(the parameters must be a "job_id" and an integer "lease_id")"));
     co_return {};
   }
   const auto get_unix_s = [this] { return context_.loop.GetWallTime().time_since_epoch() / 1s; };

@@ -36,7 +36,7 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
       controller_(controller),
       default_scheme_(default_scheme),
       group_former_(context, controller) {
-  AddRoute("GET", {"/v1/status", {}, {"current"}}, [this](const ApiCall& call) {
+  AddRoute("GET", {"/v1/status", {}, {QueryParameter::MakeBoolean("current")}}, [this](const ApiCall& call) {
     if (call.GetParameter("current") != "true") return ReplyWithStatus(call);
     RunWithCurrentState(call, [this, call] {
       const Result<> is_current = controller_.state().CheckGroupsAreCurrent(loop_.Now());

@@ -259,7 +259,8 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
                   &StreamRoutes::ResumeStream, GetCounter(metrics_, "resumes_total", "Resume requests granted."));
   add_grant_route({"/v1/streams/{stream_id}/renew", ListFieldNames(proto::RenewRequest())}, &StreamRoutes::RenewStream,
                   GetCounter(metrics_, "ticket_renewals_total", "Tickets renewed."));
-  headend.api.AddRoute("GET", {"/v1/streams/{stream_id}", {}, {"allow_stale_position"}}, Role::kBackend,
+  headend.api.AddRoute("GET", {"/v1/streams/{stream_id}", {}, {QueryParameter::MakeBoolean("allow_stale_position")}},
+                       Role::kBackend,
                        [this](const ApiCall& call) { calls_.AddTask(ReplyWithInfo(call, LookUpStream(call))); });
   headend.api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend,
                        [this](const ApiCall& call) { calls_.AddTask(ReplyWithInfo(call, RevokeStream(call))); });

@@ -37,7 +37,8 @@ ViewingRoutes::ViewingRoutes(HeadendContext headend, StreamContext context, Stre
       calls_.AddTask(ReportCompletion(std::invoke(handler, this, call), std::move(report_failure)));
     });
   };
-  add_route({"/v1/viewings", {}, {"from", "to", "title", "account", "after"}}, &ViewingRoutes::ListViewings);
+  add_route({"/v1/viewings", {}, {"from", "to", "title", "account", QueryParameter::MakePossiblyEmpty("after")}},
+            &ViewingRoutes::ListViewings);
   add_route({"/v1/viewing-totals", {}, {"from", "to", "title", "account", "period", "format"}},
             &ViewingRoutes::ListTotals);
 }

@@ -24,13 +24,13 @@ def test_unknown_inputs_and_oversized_documents_are_refused(start_cluster: Start
         ("POST", "/v1/urls", {"title_id": "1"}, 'unknown field "title_id"'),
         ("POST", "/v1/urls", None, '"all_titles": true'),
         ("POST", "/v1/urls", {"account": "alice"}, '"all_titles": true'),
-        ("POST", "/v1/urls", {"title": "", "all_titles": False}, '"all_titles": true'),
+        ("POST", "/v1/urls", {"title": "", "all_titles": False}, '"title" is empty'),
         ("POST", "/v1/urls", {"title": "film", "all_titles": True}, "either"),
         ("POST", "/v1/urls?title=film", None, 'unknown query parameter "title"'),
         ("POST", "/v1/streams", {"title": "film", "acount": "a"}, 'unknown field "acount"'),
         ("POST", "/v1/catalog/rebalance", {"dry_run": True}, 'unknown field "dry_run"'),
         ("DELETE", "/v1/titles/film?verison=1", None, 'unknown query parameter "verison"'),
-        ("POST", "/v1/streams", {"title": [{}] * 200_000}, "4096 tokens"),
+        ("POST", "/v1/streams", {"title": [{}] * 200_000}, 'invalid "title"'),
     ]:
         response = cluster.request(method, path, body)
         assert response.status == 400 and expected_text in response.json["error"]["message"]
