@@ -23,6 +23,10 @@ uint64_t GetStartEpoch(const proto::StreamRecord& record) {
   return record.viewer().start_epoch() != 0 ? record.viewer().start_epoch() : record.ticket().resume_epoch();
 }
 
+uint64_t GetMinRevocationEpoch(const proto::StreamRecord& record) {
+  return record.viewer().min_revocation_epoch() != 0 ? record.viewer().min_revocation_epoch() : GetStartEpoch(record);
+}
+
 bool IsStreamInUse(const proto::StreamRecord& record) {
   return !record.has_used_start_epoch() ||
          (record.used_epoch() >= record.viewer_epoch() && record.used_epoch() > record.released_epoch());

@@ -15,6 +15,9 @@ inline bool IsStreamActive(const proto::StreamRecord& record) {
 
 // Returns StreamViewer.start_epoch, which 0.2.0 did not set.
 uint64_t GetStartEpoch(const proto::StreamRecord& record);
+// Returns StreamViewer.min_revocation_epoch. The revocations of 0.4.0 were readings of the start clock, so the start
+// epoch stands for it in the records of that release.
+uint64_t GetMinRevocationEpoch(const proto::StreamRecord& record);
 
 // Returns whether a viewer has connected since the stream last got a new viewer or continued after a stop. Until then,
 // the request may be one that its client has abandoned.

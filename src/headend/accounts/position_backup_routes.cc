@@ -135,7 +135,7 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
       const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record->ticket().title_id()});
       if (title == nullptr || GetNamedVersion(*title) == 0 || IsOfDeletedFilm(*title, record->ticket())) continue;
       record->set_position_us(LimitToCurrentVersion(*title, *record).count());
-      if (GetStartEpoch(*record) <= title->rights().revocation_epoch()) record->set_is_revoked(true);
+      if (GetMinRevocationEpoch(*record) <= title->rights().revocation_epoch()) record->set_is_revoked(true);
       *batch.add_records() = std::move(*record);
       if (!title_ids.insert(title->title_id()).second) continue;
       proto::PositionBatch::Title& entry = *batch.add_titles();
@@ -176,7 +176,11 @@ Task<Json> PositionBackupRoutes::RestorePositions(ApiCall call) {
     ++restored_count;
     const StreamId id = GetStreamId(saved);
     const GroupIndex group = ChooseGroup(context_.cluster, *table, id);
-    const proto::StreamRecord record = MakeRestoredRecord(saved, *version, group);
+    proto::StreamRecord record = MakeRestoredRecord(saved, *version, group);
+    // The saved epoch follows the commands of the backup's cluster, and the title's next revocation here must cover it.
+    const proto::TitleRights& rights = context_.catalog.FindById(TitleId{version->title_id()})->rights();
+    record.mutable_viewer()->set_min_revocation_epoch(
+        std::min(GetMinRevocationEpoch(saved), rights.revocation_epoch() + 1));
     if (!*is_for_shards) {
       MergeStreamRecord(record, batches[group][id]);
       continue;
