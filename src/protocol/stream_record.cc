@@ -38,7 +38,7 @@ auto GetMonotonicFields(const proto::StreamRecord& record) {
                     record.link_revocation_unix_ms(), record.forwarded_epoch(), record.used_epoch(),
                     record.has_used_start_epoch(), record.used_start_epoch(), record.limit_ballot(),
                     record.has_shard_entry(), record.shard_entry().final_epoch(), record.shard_map().version(),
-                    record.prefetch_depth());
+                    record.prefetch_depth(), record.final_copy_epoch(), record.has_revoked_copy());
 }
 
 }  // namespace
@@ -76,6 +76,41 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
   return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
          !record.is_revoked() && !record.has_shard_entry();
+}
+
+bool NeedsFinalCopy(const proto::StreamRecord& record, GroupIndex group) {
+  const uint64_t epoch = record.ticket().resume_epoch();
+  return epoch != 0 && record.ticket().group() == group && !record.has_shard_entry() &&
+         !HasReservation(record, group) &&
+         (record.final_copy_epoch() < epoch || (record.is_revoked() && !record.has_revoked_copy()));
+}
+
+bool AddOrigin(GroupIndex group, uint64_t resume_epoch, proto::MoveOrigin::State state, proto::StreamRecord& record) {
+  auto& origins = *record.mutable_origins();
+  const auto index = std::ranges::lower_bound(origins, group, {}, &proto::MoveOrigin::group) - origins.begin();
+  if (index == origins.size() || origins[static_cast<int>(index)].group() != group) {
+    origins.Add()->set_group(group);
+    std::rotate(origins.pointer_begin() + index, origins.pointer_end() - 1, origins.pointer_end());
+  }
+  proto::MoveOrigin& origin = origins[static_cast<int>(index)];
+  if (std::pair(resume_epoch, state) <= std::pair(origin.resume_epoch(), origin.state())) return false;
+  origin.set_resume_epoch(resume_epoch);
+  origin.set_state(state);
+  return true;
+}
+
+void CarryOverReport(const proto::StreamRecord& stored, proto::StreamRecord& written) {
+  const PositionVersion version = GetPositionVersion(written);
+  // Only the reports of a gateway's player keep their generations from one ticket to the next.
+  if (written.ticket().link_id() == 0 || written.viewer_epoch() != stored.viewer_epoch() ||
+      written.ticket().resume_epoch() <= stored.ticket().resume_epoch() || GetPositionVersion(stored) <= version ||
+      stored.generation() <= written.generation()) {
+    return;
+  }
+  written.set_generation(stored.generation());
+  written.set_sequence(stored.sequence());
+  written.set_is_paused(stored.is_paused());
+  SetPositionVersion(version, written);
 }
 
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
@@ -117,6 +152,11 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   if (source.has_used_start_epoch())
     target.set_used_start_epoch(std::max(target.used_start_epoch(), source.used_start_epoch()));
   target.set_limit_ballot(std::max(target.limit_ballot(), source.limit_ballot()));
+  target.set_final_copy_epoch(std::max(target.final_copy_epoch(), source.final_copy_epoch()));
+  target.set_has_revoked_copy(target.has_revoked_copy() || source.has_revoked_copy());
+  bool has_new_origin = false;
+  for (const proto::MoveOrigin& origin : source.origins())
+    has_new_origin |= AddOrigin(origin.group(), origin.resume_epoch(), origin.state(), target);
   if (source.has_shard_entry() &&
       (!target.has_shard_entry() || source.shard_entry().final_epoch() > target.shard_entry().final_epoch())) {
     *target.mutable_shard_entry() = source.shard_entry();
@@ -124,7 +164,7 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   if (source.shard_map().version() > target.shard_map().version()) *target.mutable_shard_map() = source.shard_map();
   const bool has_later_viewing = HasLaterViewing(source, target);
   if (has_later_viewing) *target.mutable_viewing() = source.viewing();
-  return is_newer || has_newer_viewer || has_later_viewing || position != previous_position ||
+  return is_newer || has_newer_viewer || has_later_viewing || has_new_origin || position != previous_position ||
          target.is_pointer() != was_pointer || GetMonotonicFields(target) != previous_fields;
 }
 

@@ -78,6 +78,18 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 // Returns true if the stream's latest ticket names `group` and has not been closed, released or revoked.
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group);
 
+// Returns whether `record` is that of a stream which has ended in `group`, and whose shards may lack its last state.
+// Such a record stays in the nodes' memory, where any owner of the group finds it.
+bool NeedsFinalCopy(const proto::StreamRecord& record, GroupIndex group);
+
+// Merges one entry into StreamRecord.origins. Returns true if `record` has changed.
+bool AddOrigin(GroupIndex group, uint64_t resume_epoch, proto::MoveOrigin::State state, proto::StreamRecord& record);
+
+// An owner writes a ticket with the `is_paused` that it has read, and a merge takes that field from the later ticket.
+// If `stored` has a player's report that has arrived since that read, this gives the report to `written`, as if it had
+// arrived after the write. Call it before merging `written` into `stored`.
+void CarryOverReport(const proto::StreamRecord& stored, proto::StreamRecord& written);
+
 // Combines two copies of one stream's record; `target` may be empty. The result does not depend on the order or the
 // repetition of merges. Returns true if `target` has changed.
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target);
