@@ -8,8 +8,8 @@ from tests.support.http_requests import send_request
 
 RIGHTS_TITLES, RIGHTS_FILM = ["rights-0", "rights-1"], 5
 REQUEST_TIMEOUT_S, PLAYBACK_DURATION_S, PROBE_DURATION_S = 4, 8, 9
-# The time for which media may be served after each kind of end. A window promises only a player's buffer.
-MEDIA_GRACE_S = {"revocation": 0, "closed_window": 6, "window_end": 6, "hard_end": 0}
+# The time for which media may be served after each kind of end. Tickets that precede a closed window lack its end.
+MEDIA_GRACE_S = {"revocation": 0, "closed_window": 6, "window_end": 0, "hard_end": 0}
 
 
 def format_unix_time(unix_s):

@@ -13,6 +13,13 @@ bool MayBeDuplicate(const proto::StreamRecord& record) {
          record.viewer_epoch() <= 1 && !record.has_position_version();
 }
 
+// A grant gives the position a version whose generation and sequence are 0, and a report or an estimate raises one.
+// A stale copy may lack the reports that its group has.
+bool MayHavePosition(const proto::StreamRecord& record) {
+  const PositionVersion version = GetPositionVersion(record);
+  return record.position_us() != 0 || version.generation != 0 || version.sequence != 0 || record.may_be_stale();
+}
+
 bool CountsTowardLimit(const proto::StreamRecord& record) {
   return IsStreamActive(record) && record.ticket().delivery() != proto::Ticket::DOWNLOAD;
 }
@@ -47,7 +54,12 @@ void SortByLatestStart(RecordList& records) {
   });
 }
 
-void SortByLatestUse(RecordList& records) { std::ranges::stable_sort(records, std::greater(), GetUsedStartEpoch); }
+void SortByLatestUse(RecordList& records) {
+  std::ranges::stable_sort(records, std::greater(), [](const proto::StreamRecord& record) {
+    const uint64_t epoch = GetUsedStartEpoch(record);
+    return std::pair(epoch != 0 && MayHavePosition(record), epoch);
+  });
+}
 
 void RemoveDuplicateAdmissions(RecordList& records) {
   std::set<uint64_t> viewed_ids;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "headend/accounts/shard_entry.h"
+#include "headend/streams/rights_enforcer.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
@@ -110,7 +111,9 @@ Task<StreamLimiter::CheckResult> StreamLimiter::CheckAccount(std::string account
   operation.mutable_look_up()->set_limit_ballot(ballot);
   auto streams = co_await SendOperations(std::move(copies), operation);
   if (!streams) co_return CheckResult::kIncomplete;
-  std::erase_if(*streams, std::not_fn(IsStreamActive));
+  std::erase_if(*streams, [this](const proto::StreamRecord& record) {
+    return !IsStreamActive(record) || HasAccessEnded(context_, record);
+  });
   for (const proto::StreamRecord& record : *streams) peers_.ObserveStartEpoch(record.limit_ballot());
   operation.mutable_revoke()->set_limit_ballot(ballot);
   const auto revoked = co_await SendOperations(SelectExcessStreams(*streams), operation);

@@ -50,6 +50,7 @@ struct Reservation {
   bool is_cdn = false;       // It loads the group only through the OriginReservation.
   bool is_download = false;  // It only keeps the replicas, and has no load.
   int64_t admission_unix_us = 0;
+  int64_t end_unix_s = 0;  // See proto::Ticket.
   // These three are for MirrorPricing.
   bool requests_units = false;
   std::vector<PricedTrack> priced_tracks;

@@ -80,6 +80,7 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
       .is_cdn = ticket.delivery() == proto::Ticket::CDN,
       .is_download = ticket.delivery() == proto::Ticket::DOWNLOAD,
       .admission_unix_us = ticket.admission_unix_us(),
+      .end_unix_s = ticket.end_unix_s(),
       .requests_units = RequestsUnits(ticket)};
   if (reservation.requests_units)
     reservation.priced_tracks = ListPricedTracks(title, ticket, reservation.replica.bits_per_second, layout);

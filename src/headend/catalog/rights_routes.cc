@@ -2,9 +2,11 @@
 
 #include "base/quote.h"
 #include "headend/catalog/pending_windows.h"
+#include "headend/catalog/refresh.pb.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/title_name.h"
 #include "protocol/unix_time.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 constexpr const char* kPattern = "/v1/titles/{name}/rights";
 constexpr const char* kFromField = "available_from_unix_s";
 constexpr const char* kUntilField = "available_until_unix_s";
+constexpr Duration kRefreshTimeout = 1s;
 
 // Both fields are required, because a backend that lacks a value often omits its field, which must not open the title.
 Result<int64_t> GetBound(const ApiCall& call, const std::string& field) {
@@ -57,6 +60,8 @@ Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
     co_return {};
   }
   call.Reply({{"name", title->name()},
+              {"title_id", FormatId(TitleId{title->title_id()})},
+              {"last_version", title->last_version()},
               {kFromField, title->rights().available_from_unix_s()},
               {kUntilField, title->rights().available_until_unix_s()},
               {"is_saved", GetNamedVersion(*title) != 0},
@@ -90,9 +95,8 @@ Task<> RightsRoutes::RevokeStreams(std::string name, uint64_t command) {
     // A deleted title may still have viewers.
     if (title.last_version() == 0) return context_.store.ExplainMissingTitle(title.name());
     proto::TitleRights& rights = *title.mutable_rights();
-    // A repetition must not revoke the streams that have started since the first attempt.
-    if (command != rights.command())
-      rights.set_revocation_epoch(std::max(rights.revocation_epoch(), streams_.ReadStartClock()));
+    // A repetition has the same epoch, so it does not revoke the streams that have started since the first attempt.
+    rights.set_revocation_epoch(std::max(rights.revocation_epoch(), MakeRevocationEpoch(command)));
     Result<> ordered = CheckCommandOrder(command, rights.command());
     rights.set_command(command);
     return ordered;
@@ -119,6 +123,12 @@ Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_wi
     co_return MakeError(ErrorCode::kUnavailable, "etcd was rolled back during the change of {}; retry",
                         QuoteText(name));
   const proto::TitleRecord title = *stored;
+  // Lookups, listings and a group's next owner use the other head-ends' catalogs. Only the present owners must answer.
+  std::vector<Task<>> refreshes;
+  for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
+    refreshes.push_back(
+        CallRpc(context_.headend.rpc_client, headend.rpc_address(), proto::RefreshCatalogRequest(), kRefreshTimeout));
+  }
   if (title.current_version() != 0) {
     result = co_await marker_sender_.StorePreparation(title);
   } else if (is_window) {
@@ -126,6 +136,7 @@ Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_wi
     result = co_await detector_.UpdateDurableState(record_command);
   }
   const Result<> enforced = co_await streams_.EnforceRights(title);
+  for (const Task<>& refresh : refreshes) co_await refresh;
   co_return result ? enforced : result;
 }
 

@@ -31,8 +31,7 @@ Result<> CheckHardEnd(int64_t end_unix_s, WallTime now) {
   return MakeError(ErrorCode::kPermissionDenied, "the viewer's access ended at {}", FormatUnixTime(end_unix_s));
 }
 
-std::optional<int64_t> FindHardEnd(const proto::TitleRecord& title, int64_t end_unix_s) {
-  const int64_t until_unix_s = title.rights().available_until_unix_s();
+std::optional<int64_t> FindHardEnd(int64_t until_unix_s, int64_t end_unix_s) {
   if (end_unix_s == 0 && until_unix_s == 0) return std::nullopt;
   return end_unix_s == 0 || until_unix_s == 0 ? end_unix_s + until_unix_s : std::min(end_unix_s, until_unix_s);
 }

@@ -1,6 +1,7 @@
 #include "headend/streams/rights_enforcer.h"
 
 #include "base/task_completion.h"
+#include "headend/accounts/account_streams.h"
 #include "headend/catalog/title_rights.h"
 #include "io/loop_tasks.h"
 
@@ -24,6 +25,24 @@ Task<> ConfirmWindow(StreamContext context, TitleId id) {
   co_return check_window();
 }
 
+bool IsUnderTitleRevocation(const CatalogView& catalog, const proto::StreamRecord& record) {
+  return IsRevokedWithTitle(catalog.FindById(TitleId{record.ticket().title_id()}), GetMinRevocationEpoch(record));
+}
+
+bool HasAccessEnded(StreamContext context, const proto::StreamRecord& record) {
+  const proto::TitleRecord* title = context.catalog.FindById(TitleId{record.ticket().title_id()});
+  const WallTime now = context.loop.GetWallTime();
+  return !CheckHardEnd(record.ticket().end_unix_s(), now) || (title != nullptr && !CheckWindow(*title, now)) ||
+         IsUnderTitleRevocation(context.catalog, record);
+}
+
+void AddWindowEnd(const CatalogView& catalog, proto::StreamRecord& record) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{record.ticket().title_id()});
+  if (title == nullptr || title->rights().command() < record.rights_command()) return;
+  record.set_rights_command(title->rights().command());
+  record.set_window_end_unix_s(title->rights().available_until_unix_s());
+}
+
 void RightsEnforcer::EnforceRights(TitleId id, RecordCompletion done) {
   requests_.AddTask(ReportCompletion(RefreshAndEndStreams(id), std::move(done)));
 }
@@ -32,6 +51,10 @@ Task<> RightsEnforcer::RunRounds() {
   while (true) {
     co_await SleepFor(context_.loop, kRoundInterval);
     if (!admission_.IsRecovered()) continue;
+    const auto has_ended = [now = context_.loop.GetWallTime()](const Reservation& reservation) {
+      return !CheckHardEnd(reservation.end_unix_s, now);
+    };
+    for (const StreamId id : admission_.table().ListStreams(has_ended)) admission_.ReleaseStream(id, UINT64_MAX);
     std::set<TitleId> ids;
     for (const auto& [replica, usage] : admission_.table().replicas()) {
       const proto::TitleRecord* title = context_.catalog.FindByReplica(replica);

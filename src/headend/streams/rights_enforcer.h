@@ -7,11 +7,22 @@ namespace stripecast {
 // Fails with kPermissionDenied if the title with `id` is outside its availability window.
 Task<> ConfirmWindow(StreamContext context, TitleId id);
 
-// Ends the streams of one owned group that the rights of their titles no longer permit.
+// Returns whether a revocation of all streams of its title covers the stream of `record`.
+bool IsUnderTitleRevocation(const CatalogView& catalog, const proto::StreamRecord& record);
+
+// Returns whether the end of its viewer, or the rights of its title, forbid the stream of `record` to play. It keeps
+// its reservation until RightsEnforcer's next round.
+bool HasAccessEnded(StreamContext context, const proto::StreamRecord& record);
+
+// Sets StreamRecord.window_end_unix_s from `catalog`, unless `record` has that of a later command. A change of rights
+// is acknowledged once the owners of the title's groups have read it, so the head-end that signs a ticket may lack it.
+void AddWindowEnd(const CatalogView& catalog, proto::StreamRecord& record);
+
+// Ends the streams of one owned group that the rights of their titles, or their viewers' ends, no longer permit.
 //
-// A ticket expires with the window that it was granted under, so this is needed only for a window that has been
-// shortened since, and for a revocation. The former only releases the reservations, so that the streams can be resumed
-// in a later window. Not thread-safe.
+// A ticket expires with its viewer's end and with the window that it was granted under. This frees its reservation
+// then, and ends it for a window that has been shortened since, or for a revocation. Only a revocation is final; the
+// other streams can be resumed in a later window, or with a later end. Not thread-safe.
 class RightsEnforcer {
  public:
   // `admission` must outlive this object. `execute` performs an operation in `group`.
@@ -22,7 +33,7 @@ class RightsEnforcer {
   void EnforceRights(TitleId id, RecordCompletion done);
 
  private:
-  // Covers the ends of windows, and a revocation whose request has not reached this owner.
+  // Covers the ends of windows and viewers, and a revocation whose request has not reached this owner.
   Task<> RunRounds();
   Task<proto::StreamRecord> RefreshAndEndStreams(TitleId id);
   Task<> EndStreams(TitleId id);

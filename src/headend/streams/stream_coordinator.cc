@@ -34,10 +34,6 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   }
 }
 
-bool IsUnderTitleRevocation(const CatalogView& catalog, const proto::StreamRecord& record) {
-  return IsRevokedWithTitle(catalog.FindById(TitleId{record.ticket().title_id()}), GetStartEpoch(record));
-}
-
 }  // namespace
 
 StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, StreamRegistry& registry,
@@ -83,6 +79,11 @@ Task<proto::StreamRecord> StreamCoordinator::AcceptReservation(Operation::Reserv
     co_return MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry",
                         FormatId(GetStreamId(record)));
   const bool is_first_reservation = reservation == nullptr;
+  // Only a new stream lacks it. This owner has read every acknowledged revocation of the title, unlike the sender.
+  if (record.viewer().min_revocation_epoch() == 0) {
+    const proto::TitleRecord& title = *context_.catalog.FindByReplica(ReplicaId{ticket.replica_id()});
+    record.mutable_viewer()->set_min_revocation_epoch(title.rights().revocation_epoch() + 1);
+  }
   auto reserved = co_await CallAsync<proto::StreamRecord>(&GroupAdmission::ReserveStream, admission_, std::move(record),
                                                           reserve.is_last_replica());
   if (!reserved) co_return reserved;
@@ -143,7 +144,8 @@ Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& ope
   const proto::StreamRecord& record = stream.record;
   if (operation.has_admit() || operation.has_resume() || operation.has_renew()) {
     Result<> permitted = co_await ConfirmWindow(context_, TitleId{record.ticket().title_id()});
-    if (permitted && operation.has_renew())
+    // An admission states its own end, as a resume may.
+    if (permitted && !operation.has_admit() && !operation.resume().viewer().has_end_unix_s())
       permitted = CheckHardEnd(record.ticket().end_unix_s(), context_.loop.GetWallTime());
     if (!permitted) co_return ForwardError(permitted);
   }
@@ -153,7 +155,9 @@ Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& ope
   const auto decide_transition = [&] {
     const Reservation* reservation = admission_.FindReservation(StreamId{operation.stream_id()});
     const bool is_replaced = IsVersionReplaced(context_.catalog, record.ticket());
-    return DecideTransition(record, operation, {group_, stream.revocations, reservation, is_listed(), is_replaced});
+    return DecideTransition(
+        record, operation,
+        {group_, stream.revocations, reservation, is_listed(), is_replaced, context_.loop.GetWallTime()});
   };
   Result<Transition> transition = decide_transition();
   // After a loss of etcd, the catalog may lack the rendition of a valid reservation.

@@ -13,6 +13,7 @@
 #include "headend/admission/track_choice.h"
 #include "headend/catalog/title_rights.h"
 #include "headend/cluster/command_order.h"
+#include "headend/streams/rights_enforcer.h"
 #include "headend/streams/stream_id.h"
 #include "headend/streams/stream_transition.h"
 #include "protocol/experience.h"
@@ -38,7 +39,7 @@ Result<Request> ParseRequest(const ApiCall& call) {
   return request;
 }
 
-// `request` is an AdmitRequest or a ResumeRequest. The result lacks max_streams.
+// `request` is an AdmitRequest or a ResumeRequest. The result lacks max_streams, end_unix_s and max_height.
 Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t request_id, PeerMonitor& peers,
                                                WallTime now) {
   Result<> checked = request.end_unix_s() == 0 ? Result<>() : CheckUnixTime("end_unix_s", request.end_unix_s(), 1s);
@@ -60,8 +61,6 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
-  viewer.set_end_unix_s(request.end_unix_s());
-  viewer.set_max_height(request.max_height());
   // Only a gateway keeps a download within the spare capacity.
   if (request.delivery() > (request.link_id() == 0 ? proto::Ticket::CDN : proto::Ticket::DOWNLOAD))
     return MakeError(ErrorCode::kInvalidArgument, "the field \"delivery\" must be push, gateway, direct or cdn");
@@ -202,7 +201,8 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   if (ticket.delivery() == proto::Ticket::DIRECT && !view->HasPublicUrls()) ticket.set_delivery(proto::Ticket::GATEWAY);
   ticket.set_expiry_unix_s((context.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
   const proto::TitleRecord& title = *context.catalog.FindById(TitleId{ticket.title_id()});
-  if (const auto end_unix_s = FindHardEnd(title, ticket.end_unix_s());
+  AddWindowEnd(context.catalog, record);
+  if (const auto end_unix_s = FindHardEnd(record.window_end_unix_s(), ticket.end_unix_s());
       end_unix_s && end_unix_s <= ticket.expiry_unix_s()) {
     ticket.set_expiry_unix_s(*end_unix_s);
     ticket.set_has_hard_expiry(true);
@@ -272,6 +272,8 @@ Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
   auto viewer = MakeViewerRequest(*request, request->admission_id(), peers_, context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
   viewer->set_max_streams(request->max_streams());
+  viewer->set_end_unix_s(request->end_unix_s());
+  viewer->set_max_height(request->max_height());
   auto admit = MakeAdmission(context_.catalog, *request);
   if (!admit && admit.error().code != ErrorCode::kInvalidArgument) {
     const Result<> confirmed = co_await router_.ConfirmCatalog();
@@ -353,6 +355,8 @@ Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
                                   context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
   if (request->has_max_streams()) viewer->set_max_streams(request->max_streams());
+  if (request->has_end_unix_s()) viewer->set_end_unix_s(request->end_unix_s());
+  if (request->has_max_height()) viewer->set_max_height(request->max_height());
   if (!request->audio().empty()) {
     // A mistyped choice must not evict the viewer.
     const auto stream = co_await LookUpStream(call);
@@ -425,7 +429,12 @@ Task<proto::StreamRecord> StreamRoutes::SendForPath(const ApiCall& call, Operati
 Task<> StreamRoutes::ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count,
                                     bool is_start) {
   Result<proto::StreamRecord> record = co_await task;
-  Result<Json> grant = record ? DescribeGrant(context_, keys_, std::move(*record)) : Result<Json>(ForwardError(record));
+  Result<Json> grant = record ? DescribeGrant(context_, keys_, *record) : Result<Json>(ForwardError(record));
+  if (record && !grant) {
+    // The owner has chosen the replicas from a later catalog.
+    co_await CallAsync(&CatalogView::Refresh, context_.catalog);
+    grant = DescribeGrant(context_, keys_, std::move(*record));
+  }
   if (grant) {
     success_count.Increment();
     call.Reply(std::move(*grant));
@@ -460,7 +469,7 @@ Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& recor
   info.set_rendition(ticket.rendition());
   info.set_group(ticket.group());
   info.set_position_s(ToSeconds(GetResumePosition(catalog, record)));
-  info.set_state(IsRevokedWithTitle(title, GetStartEpoch(record)) ? "revoked" : GetStateName(record));
+  info.set_state(IsUnderTitleRevocation(catalog, record) ? "revoked" : GetStateName(record));
   info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
   info.set_viewer_epoch(record.viewer_epoch());
   info.set_resume_epoch(ticket.resume_epoch());

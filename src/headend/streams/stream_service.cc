@@ -137,8 +137,6 @@ class StreamServiceImpl final : public StreamService {
     return group == nullptr ? std::nullopt : std::optional(group->admission.GetFeedCapacity());
   }
 
-  uint64_t ReadStartClock() override { return peers_.ReadStartClock(); }
-
   Task<> EnforceRights(proto::TitleRecord title) override {
     proto::StreamOperation operation;
     operation.set_enforced_title_id(title.title_id());
@@ -187,7 +185,8 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    RecordCompletion finish = [group, entry](Result<proto::StreamRecord> record) {
+    RecordCompletion finish = [this, group, entry](Result<proto::StreamRecord> record) {
+      if (record) AddWindowEnd(context_.catalog, *record);
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
       completion(std::move(record));

@@ -5,6 +5,7 @@
 #include "headend/accounts/account_streams.h"
 #include "headend/admission/reservation_tracker.h"
 #include "headend/streams/move_origin.h"
+#include "headend/streams/stream_router.h"
 #include "protocol/viewing_meter.h"
 
 namespace stripecast {
@@ -26,8 +27,8 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
   record.mutable_ticket()->set_delivery(request.delivery());
-  record.mutable_ticket()->set_end_unix_s(request.end_unix_s());
-  record.mutable_ticket()->set_max_height(request.max_height());
+  if (request.has_end_unix_s()) record.mutable_ticket()->set_end_unix_s(request.end_unix_s());
+  if (request.has_max_height()) record.mutable_ticket()->set_max_height(request.max_height());
   if (RequestsUnits(request)) record.mutable_ticket()->clear_has_prefix_xor();
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
@@ -37,11 +38,19 @@ void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& recor
   if (request.has_max_streams() && !record.ticket().account().empty()) viewer.set_max_streams(request.max_streams());
 }
 
+// Raises the record's resume epoch to just below that of a new viewer's first ticket, and ends all earlier viewers.
+// The epoch follows the clock, as the ticket's will, so that the value after an evicted viewer's epoch is not accepted.
+void StartViewerEpoch(WallTime now, proto::StreamRecord& record) {
+  record.set_viewer_epoch(GetNextEpoch(record.ticket().resume_epoch(), now));
+  record.mutable_ticket()->set_resume_epoch(record.viewer_epoch() - 1);
+}
+
 // Decides on one admission, resume or renewal of an existing stream.
 class GrantDecision {
  public:
   GrantDecision(proto::StreamRecord record, const OwnerState& owner) : record_(std::move(record)), owner_(owner) {
-    // A record of 0.2.0 derives these from times that a new ticket changes.
+    // The records of earlier releases derive these from times that a new ticket or viewer changes.
+    viewer_.set_min_revocation_epoch(GetMinRevocationEpoch(record_));
     viewer_.set_start_epoch(GetStartEpoch(record_));
     if (ticket_.account().empty()) return;
     ticket_.set_issue_unix_ms(GetTicketIssueTime(ticket_));
@@ -54,7 +63,8 @@ class GrantDecision {
       return MakeError(ErrorCode::kAlreadyExists, "idempotency_key collides with another stream; use another key");
     const proto::ViewerRequest& request = admit.viewer();
     if (const auto checked = CheckAccess(request); !checked) return ForwardError(checked);
-    if (request.request_id() != 0 && request.request_id() == viewer_.admission_id()) return Repeat("admission_id");
+    if (request.request_id() != 0 && request.request_id() == viewer_.admission_id())
+      return Repeat(request, "admission_id");
 
     const bool has_rendition = IsAdaptive(request) ? IsAdaptive(ticket_) : admit.rendition() == ticket_.rendition();
     ChooseReservation(/*needs_other=*/!has_rendition || ChangesPrice(request));
@@ -70,13 +80,14 @@ class GrantDecision {
       return Grant(Succession::kSameViewer);
     }
     if (reservation_action_ != kReissue) ticket_.set_rendition(admit.rendition());
+    viewer_.set_superseded_request_id(viewer_.resume_id());
     return StartViewer(request);
   }
 
   Result<Transition> Resume(const Operation::Resume& resume) {
     const proto::ViewerRequest& request = resume.viewer();
     if (const auto checked = CheckAccess(request); !checked) return ForwardError(checked);
-    if (request.request_id() != 0 && request.request_id() == viewer_.resume_id()) return Repeat("sequence");
+    if (request.request_id() != 0 && request.request_id() == viewer_.resume_id()) return Repeat(request, "sequence");
     if (resume.viewer_epoch() != 0 && resume.viewer_epoch() < record_.viewer_epoch()) {
       return MakeError(ErrorCode::kSupersededRequest,
                        "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatStreamId(),
@@ -86,11 +97,18 @@ class GrantDecision {
                       (!HasTracks(ticket_) && request.audio() == proto::StreamViewer::ANY_RENDITION &&
                        viewer_.audio() != proto::StreamViewer::ANY_RENDITION));
     viewer_.set_resume_id(request.request_id());
+    viewer_.set_superseded_request_id(viewer_.admission_id());
     return StartViewer(request);
   }
 
   Result<Transition> Renew(const Operation::Renew& renew) {
     if (const auto checked = CheckViewerEpoch(record_, renew.resume_epoch()); !checked) return ForwardError(checked);
+    // The record of a restored stream has the epoch of its last ticket only as the released one.
+    if (renew.resume_epoch() > std::max(ticket_.resume_epoch(), record_.released_epoch())) {
+      // The record of another group is its shard's copy, which may lack that group's latest ticket.
+      return MakeError(ticket_.group() == owner_.group ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+                       "no known grant of stream {} has the resume_epoch {}", FormatStreamId(), renew.resume_epoch());
+    }
     const PositionVersion stored = GetPositionVersion(record_);
     if (renew.has_report_sequence() && stored.epoch == renew.resume_epoch() && stored.sequence == 0 &&
         stored > GetReportVersion(renew.resume_epoch(), renew.report_sequence())) {
@@ -163,7 +181,7 @@ class GrantDecision {
     return (RequestsUnits(request) && ticket_.has_prefix_xor()) ||
            (request.delivery() != ticket_.delivery() &&
             std::max(request.delivery(), ticket_.delivery()) >= proto::Ticket::CDN) ||
-           request.max_height() != ticket_.max_height();
+           (request.has_max_height() && request.max_height() != ticket_.max_height());
   }
 
   [[nodiscard]] Result<> CheckAccess(const proto::ViewerRequest& request) const {
@@ -173,8 +191,13 @@ class GrantDecision {
     return owner_.revocations.CoversTicket(ticket) ? MakeRevokedUrlError() : Result<>();
   }
 
-  // Answers a later attempt of the request that started the current viewer. `token_name` is its field in the API.
-  Result<Transition> Repeat(std::string_view token_name) {
+  // Answers a later attempt of the stream's latest admission or resume. `token_name` is its id's field in the API.
+  Result<Transition> Repeat(const proto::ViewerRequest& request, std::string_view token_name) {
+    if (request.request_id() == viewer_.superseded_request_id()) {
+      return MakeError(ErrorCode::kSupersededRequest,
+                       "another viewer has taken stream {} since an earlier attempt of this request; send a new {}",
+                       FormatStreamId(), token_name);
+    }
     if (record_.sequence() > 0 && !IsStreamActive(record_)) {
       return MakeError(ErrorCode::kSupersededRequest,
                        "stream {} has played and stopped since an earlier attempt of this request; send a new {}",
@@ -239,7 +262,7 @@ class GrantDecision {
     viewer_.clear_ticket_epoch();
     viewer_.set_is_stopping(is_stopping_);
     if (is_new_viewer) {
-      record_.set_viewer_epoch(ticket_.resume_epoch() + 1);
+      StartViewerEpoch(owner_.now, record_);
       record_.clear_prefetch_depth();
     }
     if (reservation_action_ == kReissue && !owner_.is_rendition_listed) reservation_action_ = kReplace;
@@ -264,12 +287,11 @@ class GrantDecision {
 };
 
 // `record` has no ticket, but may have the epochs of an earlier stream with the same id, or of a failed attempt.
-Transition DecideFirstAdmission(const proto::StreamRecord& record, const Operation& operation) {
+Transition DecideFirstAdmission(const proto::StreamRecord& record, const Operation& operation, WallTime now) {
   Transition transition{{kAdmit}, MakeInitialRecord(operation.admit())};
-  const uint64_t last_epoch = std::max(record.forwarded_epoch(), record.released_epoch());
   transition.record.mutable_ticket()->set_stream_id(operation.stream_id());
-  transition.record.mutable_ticket()->set_resume_epoch(last_epoch);
-  if (record.viewer_epoch() != 0) transition.record.set_viewer_epoch(last_epoch + 1);
+  transition.record.mutable_ticket()->set_resume_epoch(std::max(record.forwarded_epoch(), record.released_epoch()));
+  if (record.viewer_epoch() != 0) StartViewerEpoch(now, transition.record);
   return transition;
 }
 
@@ -277,7 +299,7 @@ Transition DecideFirstAdmission(const proto::StreamRecord& record, const Operati
 
 Result<Transition> DecideTransition(proto::StreamRecord record, const Operation& operation, const OwnerState& owner) {
   if (record.ticket().resume_epoch() == 0) {
-    if (operation.has_admit()) return DecideFirstAdmission(record, operation);
+    if (operation.has_admit()) return DecideFirstAdmission(record, operation, owner.now);
     return MakeUnknownStreamError(StreamId{operation.stream_id()});
   }
   owner.revocations.ApplyToRecord(record);

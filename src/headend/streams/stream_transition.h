@@ -45,6 +45,7 @@ struct OwnerState {
   const Reservation* reservation = nullptr;  // The stream's in `group`, if any. It may be later than the record.
   bool is_rendition_listed = true;           // The catalog has the rendition of the record's ticket.
   bool is_version_replaced = false;          // The title has a later version than that ticket.
+  WallTime now{};
 };
 
 // `record` is the group's copy, as a quorum has it; its resume epoch is 0 if the stream is unknown. `operation` is
