@@ -9,7 +9,7 @@
 #include "erasure/manifest.h"
 #include "erasure/unit_source.h"
 #include "io/runtime.h"
-#include "protocol/catalog.pb.h"
+#include "protocol/title_identity.pb.h"
 
 namespace stripecast {
 
@@ -48,6 +48,8 @@ struct IngestRequest {
   std::optional<StoredTracks> stored_tracks;
   // If `splitters` read encodes of a master: the source_sha256 to record for each.
   std::vector<std::string> master_sha256s;
+  // That of the backup which is the only source. It does not apply if `splitters` turn the backup into tracks.
+  std::optional<proto::TitleIdentity> identity;
 };
 
 struct IngestResult {

@@ -226,6 +226,13 @@ void StreamAccess::RefreshTicket() {
 
 Task<std::shared_ptr<PlaybackMedia>> StreamAccess::LoadMedia(RequestScope scope) {
   if (media_) co_return media_;
+  // A restore gives a stream another title or version if it cannot keep the saved one. The URL's files are then gone.
+  if (ticket_.title_id() != claims_.title_id() || ticket_.title_version() != claims_.title_version()) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "the playback's version of the title is no longer that of stream {}; resume it through its "
+                        "signed URL",
+                        FormatId(StreamId{claims_.stream_id()}));
+  }
   const uint64_t epoch = ticket_.resume_epoch();
   std::optional<Result<std::shared_ptr<PlaybackMedia>>> media;
   const Lifetime lifetime;

@@ -7,14 +7,37 @@
 namespace stripecast {
 namespace {
 
-constexpr Duration kPageTimeout = 30s;
 constexpr int kRequestRecordCount = 2000;
-constexpr size_t kRequestBucketCount = 64;
 // A node returns its recently changed records of this many buckets with the first of them.
 constexpr uint32_t kBucketsPerRecentFile = 256;
 
 uint32_t GetLowestCursor(const std::map<SlotIndex, uint32_t>& cursors) {
   return cursors.empty() ? kBucketCount : std::ranges::min(cursors | std::views::values);
+}
+
+Task<> ImportIntoGroup(StreamContext context, uint64_t import_id, GroupIndex target, const StreamRecordMap& records) {
+  for (auto next = records.begin(); next != records.end() && !context.cluster.IsGroupRemoved(target);) {
+    const GroupView* view = context.cluster.FindGroup(target);
+    if (view == nullptr) co_return MakeError(ErrorCode::kUnavailable, "this head-end does not know group {}", target);
+    proto::AccessShards request;
+    request.set_group_id(view->config.group_id());
+    request.set_map_version(import_id);
+    request.set_durability(proto::AccessShards::IMPORTED);
+    for (std::set<uint32_t> buckets; next != records.end() && request.records_size() < kRequestRecordCount; ++next) {
+      buckets.insert(GetKeyBucket(next->first));
+      if (buckets.size() > kImportBucketCount) break;
+      *request.add_records() = next->second;
+    }
+    // Imported records get no hints, so every node of a group that uses hints must take them.
+    const QuorumPolicy quorums = GetQuorumPolicy(view->config);
+    const uint32_t quorum = quorums.UsesPositionHints() ? view->config.slots_size() : quorums.GetShardWriteQuorum();
+    const auto import = CallAsync([&](Completion<> done) {
+      CallWriteQuorum(context.rpc_client, view->config, request, kRecordTransferTimeout, std::move(done), quorum);
+    });
+    const Result<> imported = co_await import;
+    if (!imported) co_return imported;
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -34,8 +57,8 @@ Task<StreamRecordMap> GroupScan::ReadRecords(size_t max_node_count) {
   request_.set_cursor(GetLowestCursor(cursors_));
   for (const auto& [slot, cursor] : cursors_) {
     if (cursor != request_.cursor() || calls.size() == max_node_count) continue;
-    calls.emplace(slot,
-                  CallNode<proto::StreamPage>(context_, config_.slots(static_cast<int>(slot)), request_, kPageTimeout));
+    calls.emplace(slot, CallNode<proto::StreamPage>(context_, config_.slots(static_cast<int>(slot)), request_,
+                                                    kRecordTransferTimeout));
   }
   for (const auto& [slot, call] : calls) {
     const auto page = co_await call;
@@ -60,31 +83,9 @@ Task<StreamRecordMap> GroupScan::ReadRecords(size_t max_node_count) {
 }
 
 Task<> ImportRecords(StreamContext context, uint64_t import_id, RecordsByGroup batches) {
-  for (const auto& [target, records] : batches) {
-    for (auto next = records.begin(); next != records.end() && !context.cluster.IsGroupRemoved(target);) {
-      const GroupView* view = context.cluster.FindGroup(target);
-      if (view == nullptr) co_return MakeError(ErrorCode::kUnavailable, "this head-end does not know group {}", target);
-      proto::AccessShards request;
-      request.set_group_id(view->config.group_id());
-      request.set_map_version(import_id);
-      request.set_durability(proto::AccessShards::IMPORTED);
-      for (std::set<uint32_t> buckets; next != records.end() && request.records_size() < kRequestRecordCount &&
-                                       buckets.size() < kRequestBucketCount;
-           ++next) {
-        buckets.insert(GetKeyBucket(next->first));
-        *request.add_records() = next->second;
-      }
-      // Imported records get no hints, so every node of a group that uses hints must take them.
-      const QuorumPolicy quorums = GetQuorumPolicy(view->config);
-      const uint32_t quorum = quorums.UsesPositionHints() ? view->config.slots_size() : quorums.GetShardWriteQuorum();
-      const auto import = CallAsync([&](Completion<> done) {
-        CallWriteQuorum(context.rpc_client, view->config, request, kPageTimeout, std::move(done), quorum);
-      });
-      const Result<> imported = co_await import;
-      if (!imported) co_return imported;
-    }
-  }
-  co_return {};
+  TaskGroup imports;
+  for (const auto& [target, records] : batches) imports.AddTask(ImportIntoGroup(context, import_id, target, records));
+  co_return co_await imports.WaitForResult();
 }
 
 }  // namespace stripecast

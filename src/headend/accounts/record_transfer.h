@@ -12,6 +12,11 @@ using RecordsByGroup = std::map<GroupIndex, StreamRecordMap>;
 constexpr uint32_t kBucketCount = 4096;
 inline uint32_t GetKeyBucket(StreamId key) { return std::to_underlying(key) >> 52; }
 
+// One request of an import has at most this many buckets. A node replaces and syncs their files one at a time.
+constexpr size_t kImportBucketCount = 64;
+// For one request of a scan or an import to a node.
+constexpr Duration kRecordTransferTimeout = 30s;
+
 // Merges the pages of several nodes of one group, in the order of their buckets.
 class GroupScan {
  public:
@@ -35,8 +40,8 @@ class GroupScan {
   StreamRecordMap records_;  // Those from next_bucket_ on, of which a node may have another copy.
 };
 
-// Stores `batches` in the archives of their groups, except removed ones. A node that lacks `import_id` later copies all
-// records from its peers.
+// Stores `batches` in the archives of their groups at the same time, except removed ones. A node that lacks `import_id`
+// later copies all records from its peers.
 Task<> ImportRecords(StreamContext context, uint64_t import_id, RecordsByGroup batches);
 
 template <typename Response>

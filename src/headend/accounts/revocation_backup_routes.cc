@@ -46,9 +46,10 @@ RevocationBackupRoutes::RevocationBackupRoutes(HeadendContext headend, StreamCon
   });
 }
 
-Task<ShardClient::BatchRead> RevocationBackupRoutes::ReadRevocations() {
+Task<ShardClient::BatchRead> RevocationBackupRoutes::ReadRevocations(const StreamRecordMap* records) {
   co_await shards_.WaitForMap(ShardConsistency::kRevocations);
-  auto read = co_await shards_.ReadAllRevocations();
+  const auto reading = records != nullptr ? shards_.ReadRevocations(*records) : shards_.ReadAllRevocations();
+  auto read = co_await reading;
   for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
     if (read->GetConsistency(context_.cluster, shard) >= ShardConsistency::kRevocations) continue;
     co_return MakeError(
@@ -83,7 +84,7 @@ Task<size_t> RevocationBackupRoutes::RestoreRevocations(Json body) {
   const Result<StreamRecordMap> records = MakeRecords(list, context_.loop.GetWallTime());
   if (!records) co_return ForwardError(records);
   if (records->empty()) co_return 0;
-  auto stored = co_await ReadRevocations();
+  auto stored = co_await ReadRevocations(&*records);
   if (!stored) co_return ForwardError(stored);
   const size_t missing_count = std::ranges::count_if(*records, [&stored](const auto& entry) {
     return stored->records[entry.first].link_revocation_unix_ms() < entry.second.link_revocation_unix_ms();

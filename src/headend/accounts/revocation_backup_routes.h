@@ -15,8 +15,8 @@ class RevocationBackupRoutes {
 
  private:
   Task<proto::RevocationList> ListRevocations();
-  // Fails unless the answers cover every shard.
-  Task<ShardClient::BatchRead> ReadRevocations();
+  // Reads those with the keys of `records`, or all if that is null. Fails unless the answers cover every shard.
+  Task<ShardClient::BatchRead> ReadRevocations(const StreamRecordMap* records = nullptr);
   // Returns the number of revocations that the cluster lacked. It needs every group, unless that is 0, as when a title
   // is repaired from a backup.
   Task<size_t> RestoreRevocations(Json body);

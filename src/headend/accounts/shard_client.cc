@@ -235,6 +235,14 @@ Task<ShardClient::BatchRead> ShardClient::WriteRecords(const StreamRecordMap& re
   return CollectAnswers(std::move(calls));
 }
 
+Task<ShardClient::BatchRead> ShardClient::ReadRevocations(const StreamRecordMap& records) {
+  proto::AccessShards request;
+  for (const auto& [key, record] : records) request.add_resident_ids(std::to_underlying(key));
+  std::map<GroupIndex, Task<QuorumRead>> calls;
+  for (const auto& [index, group] : context_.cluster.GetGroups()) calls.emplace(index, AccessGroup(index, request));
+  return CollectAnswers(std::move(calls));
+}
+
 Task<ShardClient::BatchRead> ShardClient::ReadAllRevocations() {
   proto::FindStreams request;
   request.set_matches_revocations(true);

@@ -53,6 +53,8 @@ class ShardClient {
   Task<BatchRead> WriteRecords(const StreamRecordMap& records, proto::AccessShards::Durability durability);
   // Reads the revocations of every group. Never fails.
   Task<BatchRead> ReadAllRevocations();
+  // Reads only those with the keys of `records`.
+  Task<BatchRead> ReadRevocations(const StreamRecordMap& records);
   // Sends `request` to the nodes of one group, and adopts a later map that they return.
   Task<QuorumRead> AccessGroup(GroupIndex group, proto::AccessShards request);
 

@@ -266,8 +266,9 @@ Task<> StreamRegistry::ConfirmShardsAreBuilt() {
 Task<GroupIndex> StreamRegistry::ChooseCoordinator(StreamId id, const proto::StreamOperation& operation) {
   const ClusterView& cluster = context_.cluster;
   const std::optional<GroupIndex> home_group = GetHomeGroup(id);
-  if (home_group) {
-    const GroupView* view = IsGroupKnown(cluster, *home_group) ? ResolveGroup(cluster, *home_group) : nullptr;
+  // A restored stream's home group may never have existed here, which only etcd can confirm. Its shard has a copy.
+  if (home_group && IsGroupKnown(cluster, *home_group)) {
+    const GroupView* view = ResolveGroup(cluster, *home_group);
     if (view == nullptr || CanPerformOperation(cluster, view->config.group(), operation)) co_return *home_group;
   }
   co_await shards_.WaitForMap(kAvailable);

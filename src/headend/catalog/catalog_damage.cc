@@ -23,14 +23,21 @@ std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& cont
   const auto add_if_damaged = [&](const proto::TitleRecord* title) {
     if (title != nullptr && !titles.contains(title) && IsTitleDamaged(*title, is_intact)) titles.insert(title);
   };
+  const auto examine_group = [&](GroupIndex index) {
+    std::ranges::for_each(context.store.index().GetGroupContents(index).titles_by_sequence | std::views::values,
+                          add_if_damaged);
+  };
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     if (group.awaits_reports) continue;
     if (group.IsReadable()) {
       for (const ReplicaId id : ListDamagedReplicas(context, group)) add_if_damaged(context.store.FindByReplica(id));
     } else {
-      std::ranges::for_each(context.store.index().GetGroupContents(index).titles_by_sequence | std::views::values,
-                            add_if_damaged);
+      examine_group(index);
     }
+  }
+  // The records of an abandoned group's replicas are erased in steps, and its titles are listed until then.
+  for (const proto::GroupEntry& entry : context.store.state().stamp().groups()) {
+    if (entry.is_removed()) examine_group(entry.group());
   }
   return titles;
 }

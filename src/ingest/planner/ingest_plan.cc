@@ -7,6 +7,7 @@
 #include "base/exceptions.h"
 #include "ingest/backup/title_backup.h"
 #include "media/tracks/track_splitter.h"
+#include "protocol/title_identity.h"
 #include "protocol/title_name.h"
 #include "protocol/title_tracks.h"
 
@@ -32,6 +33,7 @@ Result<> AddBackup(const std::filesystem::path& path, bool is_only_source, Plann
         "a backup of tracks cannot be combined with other files; restore it, then run `stripecast tracks add`");
   }
   if (HasTracks(*stored)) title.stored_tracks = {*stored};
+  if (is_only_source) title.identity = GetTitleIdentity(*stored);
   for (int index = 0; const uint32_t part : ListCurrentParts(*stored)) {
     const proto::RenditionInfo& info = GetStorageInfo(*stored, part);
     const UnitSourceFactory open_part = std::bind_front(OpenBackupPart, path, index);
@@ -134,7 +136,8 @@ IngestRequest PlannedTitle::MakeRequest() const {
           .splitters = splitters,
           .stays_interleaved = stays_interleaved,
           .stored_tracks = stored_tracks,
-          .master_sha256s = master_sha256s};
+          .master_sha256s = master_sha256s,
+          .identity = identity};
 }
 
 PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
@@ -153,6 +156,12 @@ PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optiona
       return is_backup || CanStoreUnchanged(path);
     };
   if (layout == TitleLayout::kInterleaved) title.stays_interleaved = [] { return true; };
+  // A copy under another name is another title.
+  if (title.identity && name && NormalizeTitleName(*name) != NormalizeTitleName(title.name)) {
+    title.identity->clear_title_id();
+    title.identity->clear_version();
+    title.identity->clear_first_version();
+  }
   title.name = name.value_or(title.name);
   if (title.validity) title.validity = ValidateTitleName(title.name);
   return title;

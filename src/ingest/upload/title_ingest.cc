@@ -202,7 +202,8 @@ class SourceContent : public IngestContent {
 // The tracks of a backup, which keep their ids and exports.
 class RestoredContent : public IngestContent {
  public:
-  RestoredContent(const TitleContext& context, const StoredTracks& backup) : context_(context), backup_(backup) {}
+  RestoredContent(const TitleContext& context, const IngestRequest& request)
+      : context_(context), backup_(*request.stored_tracks), identity_(request.identity) {}
 
   Task<> OpenSources(proto::BeginIngestRequest& request) override {
     request.set_rendition_count(backup_.title.renditions_size());
@@ -231,7 +232,8 @@ class RestoredContent : public IngestContent {
     if (!finished) co_return ForwardError(finished);
     proto::PublishIngestRequest request = upload.MakePublishRequest();
     *request.mutable_renditions() = backup_.title.renditions();
-    // Removed tracks are not restored, so the indexes shift.
+    request.clear_moved_track_ids();  // The saved order already shows which default is in effect.
+    // The request has no removed tracks, so its indexes differ.
     const std::vector<uint32_t> saved_indexes = ListCurrentParts(backup_.title);
     for (proto::RenditionInfo& rendition : *request.mutable_renditions()) {
       for (uint32_t& track : *rendition.mutable_export_tracks())
@@ -243,6 +245,7 @@ class RestoredContent : public IngestContent {
  private:
   const TitleContext& context_;
   const StoredTracks& backup_;
+  const std::optional<proto::TitleIdentity>& identity_;
 };
 
 }  // namespace
@@ -256,7 +259,7 @@ Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request)
     stores_tracks = !*stays_interleaved;
   }
   std::unique_ptr<IngestContent> content = std::make_unique<SourceContent>(context, request, stores_tracks);
-  if (request.stored_tracks) content = std::make_unique<RestoredContent>(context, *request.stored_tracks);
+  if (request.stored_tracks) content = std::make_unique<RestoredContent>(context, request);
   proto::BeginIngestRequest begin_request;
   begin_request.set_name(request.name);
   begin_request.set_replace(request.replace);
