@@ -298,7 +298,7 @@ paths:
       description: It can be refused only if the stream's reservation has ended.
       security: [{backend: []}]
       requestBody:
-        description: With it, a repetition gets the same grant, and a request that is delayed past another resume or its own viewer's stop fails with 409.
+        description: With it, a repetition gets the same grant, and a request that is delayed past another viewer's start or its own viewer's stop fails with 409.
         content:
           application/json:
             schema:
@@ -317,8 +317,8 @@ paths:
                 age_ms: {type: integer, description: As for an admission.}
                 audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
                 max_link_streams: {x-internal: true, type: integer, description: As for an admission.}
-                end_unix_s: {type: integer, description: As for an admission. The previous viewer's does not apply.}
-                max_height: {type: integer, description: As for an admission. The previous viewer's does not apply.}
+                end_unix_s: {type: integer, description: "As for an admission. Without it, the stream keeps its end; 0 removes that."}
+                max_height: {type: integer, description: "As for an admission. Without it, the stream keeps its limit; 0 removes that."}
                 allow_stale_position:
                   type: boolean
                   description: If the exact position is only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older.
@@ -330,7 +330,7 @@ paths:
     post:
       operationId: renewStream
       summary: Give the current viewer a new ticket
-      description: Fails with 403 if another viewer has resumed the stream. `resume_epoch` is from the viewer's grant.
+      description: Fails with 403 if another viewer has resumed the stream. `resume_epoch` is from the viewer's grant, and one outside the current viewer's grants gets 403 too.
       security: [{backend: []}]
       requestBody:
         required: true
@@ -1411,7 +1411,7 @@ components:
         allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}
         admission_id:
           type: string
-          description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one.
+          description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one. With `idempotency_key`, an attempt after a resume gets 409.
         idempotency_key:
           type: string
           description: At most 128 bytes. The same key, account, title and rendition get the same stream.
