@@ -206,6 +206,25 @@ Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket&
   return {};
 }
 
+void DropUnmovableTracks(const proto::TitleRecord& title, bool is_forced, proto::Ticket& ticket) {
+  if (!IsAdaptive(ticket)) return;
+  const proto::TitleInfo& version = *FindCurrentVersion(title);
+  const PartSet current_tracks = GetCurrentParts(title);
+  PartSet movable_tracks;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (TakesStreams(replica) && replica.info().group() != ticket.group()) movable_tracks.set(GetPartIndex(replica));
+  }
+  TrackList tracks = ListCoveredTracks(ticket);
+  std::erase_if(tracks, [&](uint32_t track) {
+    const proto::TrackInfo::Kind kind = GetTrack(version, track).kind();
+    const bool may_be_playing = kind == proto::TrackInfo::VIDEO || kind == proto::TrackInfo::AUDIO;
+    return !movable_tracks.test(track) && (is_forced || (!may_be_playing && !current_tracks.test(track)));
+  });
+  if (RankTracks(version, tracks, proto::TrackInfo::VIDEO).empty()) return;
+  ticket.clear_track_mask();
+  for (const uint32_t track : tracks) AddCoveredTrack(ticket, track);
+}
+
 Result<> CheckMaxHeight(const proto::TitleInfo& version, const proto::Ticket& ticket) {
   if (ticket.max_height() == 0) return {};
   if (!HasTracks(version)) {

@@ -29,6 +29,12 @@ Result<> CheckAudioChoice(const proto::TitleInfo& version, std::string_view choi
 // Fails with kNotFound if the viewer of `ticket` plays a track that the current revision of `version` lacks.
 Result<> CheckTracksRemain(const proto::TitleInfo& version, const proto::Ticket& ticket);
 
+// Prepares the adaptive `ticket` for a move from its group, by dropping the tracks that must not prevent one. Its mask
+// covers all that its player may request, of which it plays only a few. These are the tracks that no other copy has, if
+// the group cannot serve the stream (`is_forced`) or they are neither video nor audio and were removed. Nothing changes
+// if no video would remain.
+void DropUnmovableTracks(const proto::TitleRecord& title, bool is_forced, proto::Ticket& ticket);
+
 // Fails with kPermissionDenied unless `version` has video within the max_height of `ticket` that its viewer can play.
 Result<> CheckMaxHeight(const proto::TitleInfo& version, const proto::Ticket& ticket);
 

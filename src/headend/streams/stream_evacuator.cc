@@ -93,7 +93,7 @@ std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const 
     const auto replica = movable_replicas.find(reservation.replica.id);
     const bool is_urgent = reservation.admission_unix_us > move_cutoff_;
     if (replica != movable_replicas.end() && (is_urgent || replica->second))
-      candidates.push_back({id, replica->first, reservation.admission_unix_us, is_urgent});
+      candidates.push_back({id, replica->first, reservation.resume_epoch, reservation.admission_unix_us, is_urgent});
   });
   std::ranges::sort(candidates, std::greater(),
                     [](const Candidate& candidate) { return std::pair(candidate.admission_unix_us, candidate.id); });
@@ -101,11 +101,7 @@ std::vector<StreamEvacuator::Candidate> StreamEvacuator::ListCandidates() const 
 }
 
 bool StreamEvacuator::HasDestination(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
-  return replica.version() == title.current_version() &&
-         std::ranges::any_of(title.replicas(), [this](const proto::ReplicaRecord& other) {
-           const GroupView* view = context_.cluster.FindGroup(other.info().group());
-           return IsServing(other) && other.info().group() != group_ && view != nullptr && view->IsReadable();
-         });
+  return replica.version() == title.current_version() && HasOtherReadableCopy(context_.cluster, title, group_);
 }
 
 Task<> StreamEvacuator::MoveStream(Candidate candidate) {
@@ -117,6 +113,12 @@ Task<> StreamEvacuator::MoveStream(Candidate candidate) {
   moving_ids_.erase(candidate.id);
   if (record && record->ticket().group() != group_) {
     on_moved_(candidate.id);
+    co_return {};
+  }
+  // The viewer plays a removed track, which no other group serves. Without a reservation, its next renewal gets that
+  // error, so that it can resume instead of stalling.
+  if (!record && record.error().code == ErrorCode::kNotFound && move_cutoff_ == std::numeric_limits<int64_t>::min()) {
+    admission_.ReleaseStream(candidate.id, candidate.resume_epoch);
     co_return {};
   }
   if (!record) spdlog::debug("stream {} stays in group {}: {}", FormatId(candidate.id), group_, record.error().message);

@@ -18,7 +18,7 @@ class StreamEvacuator {
 
   // `admission` must outlive this object. `execute` performs an operation in `group`, and `on_moved` runs for each
   // stream that has left.
-  StreamEvacuator(StreamContext context, GroupIndex group, const GroupAdmission& admission, Executor execute,
+  StreamEvacuator(StreamContext context, GroupIndex group, GroupAdmission& admission, Executor execute,
                   Callback<StreamId> on_moved)
       : context_(context),
         group_(group),
@@ -30,6 +30,7 @@ class StreamEvacuator {
   struct Candidate {
     StreamId id{};
     ReplicaId replica{};
+    uint64_t resume_epoch = 0;
     int64_t admission_unix_us = 0;
     bool is_urgent = false;  // Its viewer has stalled, or soon will.
   };
@@ -45,7 +46,7 @@ class StreamEvacuator {
 
   StreamContext context_;
   GroupIndex group_;
-  const GroupAdmission& admission_;
+  GroupAdmission& admission_;
   Executor execute_;
   Callback<StreamId> on_moved_;
   int64_t reported_cutoff_ = std::numeric_limits<int64_t>::max();

@@ -83,6 +83,13 @@ bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket)
                              is_serving);
 }
 
+bool HasOtherReadableCopy(const ClusterView& cluster, const proto::TitleRecord& title, GroupIndex group) {
+  return std::ranges::any_of(title.replicas(), [&](const proto::ReplicaRecord& replica) {
+    const GroupView* view = cluster.FindGroup(replica.info().group());
+    return IsServing(replica) && replica.info().group() != group && view != nullptr && view->IsReadable();
+  });
+}
+
 bool IsVersionReplaced(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
   return title != nullptr && title->current_version() > ticket.title_version();
@@ -230,16 +237,25 @@ Task<StreamRouter::Candidates> StreamRouter::ListCandidates(proto::StreamRecord 
 }
 
 Task<proto::StreamRecord> StreamRouter::ReserveOtherGroup(proto::StreamRecord record, EpochGuard guard) {
-  const proto::Ticket origin = record.ticket();
+  const proto::Ticket& origin = record.ticket();
   Error error{ErrorCode::kUnavailable,
               fmt::format("stream {} cannot move from group {}: no other available group has its title version; start "
                           "the group's nodes, and keep more copies with `stripecast titles prepare --replicas`",
                           FormatId(GetStreamId(record)), origin.group())};
   if (!IsCurrentVersion(context_.catalog, origin)) co_return std::unexpected(error);
+  const proto::TitleRecord& title = *context_.catalog.FindById(TitleId{origin.title_id()});
+  const GroupView* origin_view = context_.cluster.FindGroup(origin.group());
+  const bool has_left = record.viewer().move_origin().state() == proto::MoveOrigin::LEFT;
+  const bool is_forced = has_left || origin_view == nullptr || !origin_view->IsReadable() || IsShedding(*origin_view);
+  const bool has_other_copy = HasOtherReadableCopy(context_.cluster, title, origin.group());
+  if (has_other_copy && !IsCatalogBeingRestored()) DropUnmovableTracks(title, is_forced, *record.mutable_ticket());
+  const Result<> checked = CheckTracksRemain(*FindCurrentVersion(title), origin);
+  if (!checked && has_other_copy && (has_left || IsLastingError(origin.group(), error)))
+    co_return ForwardError(checked);
   const auto listed = co_await ListCandidates(record, /*may_downgrade=*/false, /*may_be_partial=*/true);
   if (!listed) co_return std::unexpected(error);
   Operation operation;
-  proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = std::move(record)).mutable_ticket();
+  proto::Ticket& ticket = *(*operation.mutable_reserve()->mutable_record() = record).mutable_ticket();
   for (const proto::Ticket& candidate : listed->tickets) {
     const GroupView* view = context_.cluster.FindGroup(candidate.group());
     if (candidate.group() == origin.group() || view == nullptr || !view->IsReadable() || !CoversAll(candidate, origin))

@@ -35,8 +35,9 @@ class StreamRouter {
   Task<proto::StreamRecord> ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard);
 
   // As ReserveStream, on a replica in another of the least loaded groups that has all of the ticket's tracks or
-  // renditions. Any failure but a revocation is kUnavailable or kResourceExhausted, since the stream can stay in its
-  // group.
+  // renditions, apart from those of DropUnmovableTracks. Fails with kNotFound if the stream's group is lost and its
+  // viewer plays a removed track, so that only a resume can use another copy. Any other failure but a revocation is
+  // kUnavailable or kResourceExhausted, since the stream can stay in its group.
   Task<proto::StreamRecord> ReserveOtherGroup(proto::StreamRecord record, EpochGuard guard);
 
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
@@ -75,6 +76,9 @@ class StreamRouter {
 
 // Returns whether every replica that `ticket` names takes new streams.
 bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket);
+
+// Returns whether a readable group other than `group` serves a part of `title`.
+bool HasOtherReadableCopy(const ClusterView& cluster, const proto::TitleRecord& title, GroupIndex group);
 
 // Returns whether `error` of ReserveStream is due to a version of the title that is later than that of `ticket`.
 bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error);

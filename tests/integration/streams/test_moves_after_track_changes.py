@@ -1,0 +1,79 @@
+"""A stream whose ticket covers a removed track still leaves its group."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.api_calls import get_stream, list_group_nodes
+from tests.support.fixture_types import StartCluster
+from tests.support.gateway_playback import start_playback
+from tests.support.local_cluster import LocalCluster
+from tests.support.media_samples import AAC, H264, SUBTITLES, TWO_LANGUAGES, encode_media
+from tests.support.polling import wait_until
+from tests.support.title_tracks import list_tracks
+
+DURATION_S = 60
+
+
+@pytest.fixture
+def cluster(start_cluster: StartCluster, tmp_path: Path) -> LocalCluster:
+    """Has two copies of a film with two renditions, English and French audio, subtitles and metadata."""
+    cluster = start_cluster(groups=3, group_size=4, spares=0)
+    paths = [
+        encode_media(tmp_path / f"{size}.mp4", f"{H264} {AAC} {TWO_LANGUAGES} -s {size}", DURATION_S)
+        for size in ("160x90", "96x54")
+    ]
+    (tmp_path / "metadata.json").write_text('{"rating": 1}')
+    (tmp_path / "cues.de.srt").write_text(SUBTITLES)
+    cluster.run("ingest", *paths, "--title", "film", "--metadata", tmp_path / "metadata.json")
+    cluster.run("tracks", "add", "film", tmp_path / "cues.de.srt")
+    cluster.run("titles", "prepare", "film", "--replicas", 2)
+    return cluster
+
+
+def remove_tracks(cluster: LocalCluster, **index_by_kind: int) -> None:
+    track_ids = [list_tracks(cluster, "film", kind)[index]["track_id"] for kind, index in index_by_kind.items()]
+    cluster.run("tracks", "remove", "film", *track_ids)
+
+
+def test_drain_moves_a_playback_without_removed_subtitles_and_metadata(cluster: LocalCluster, tmp_path: Path) -> None:
+    playback = start_playback(cluster, "film")
+    playback.report_position(2, "paused")
+    group = get_stream(cluster, playback.stream_id)["group"]
+    (tmp_path / "metadata.json").write_text('{"rating": 2}')
+    cluster.run("tracks", "add", "film", "--metadata", tmp_path / "metadata.json")
+    remove_tracks(cluster, subtitles=0)
+    cluster.run("groups", "drain", group, "--wait", timeout_s=60)
+    assert get_stream(cluster, playback.stream_id)["group"] != group
+    assert playback.can_fetch_segment(9)
+
+
+@pytest.mark.parametrize("failed_node_count", [2, 4])
+def test_playback_leaves_a_lost_group_without_removed_video_and_audio(
+    cluster: LocalCluster, failed_node_count: int
+) -> None:
+    playback = start_playback(cluster, "film")
+    paths = ["1/0/20.m4s", "0/1/20.m4s"]
+    playback.report_position(2, "playing")
+    group = get_stream(cluster, playback.stream_id)["group"]
+    remove_tracks(cluster, video=0, audio=1)
+    cluster.kill_processes(*list_group_nodes(cluster, group)[:failed_node_count])
+    wait_until(lambda: all(playback.fetch_file(path, 30)[0] == 200 for path in paths), "the playback continues", 40)
+    assert get_stream(cluster, playback.stream_id)["group"] != group
+
+
+@pytest.mark.parametrize(("group_size", "failed_node_count"), [(4, 4), (6, 2)])
+def test_viewer_of_a_removed_track_is_told_to_resume(
+    start_cluster: StartCluster, tmp_path: Path, group_size: int, failed_node_count: int
+) -> None:
+    """A group of six keeps its quorum without two nodes, so its owner still renews the viewer's ticket."""
+    cluster = start_cluster(groups=3, group_size=group_size, spares=0, gateways=0)
+    cluster.run("ingest", encode_media(tmp_path / "film.mp4", f"{H264} {AAC} {TWO_LANGUAGES} -s 96x54", DURATION_S))
+    cluster.run("titles", "prepare", "film", "--replicas", 2)
+    viewer = cluster.play("film", "--audio", "fr")
+    viewer.wait_for_unit(0)
+    group = get_stream(cluster, viewer.stream_id)["group"]
+    remove_tracks(cluster, audio=1)
+    cluster.kill_processes(*list_group_nodes(cluster, group)[:failed_node_count])
+    assert viewer.wait_for_exit(60) == 1
+    assert "was removed" in str(viewer.get_events("error"))
