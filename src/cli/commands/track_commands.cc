@@ -170,7 +170,7 @@ struct ConvertCommand {
   void Run(CommandContext& context) const {
     if (selected_name.empty() && !converts_all) throw CLI::RequiredError("TITLE or --all");
     ClientSession& session = context.OpenSession(Role::kIngest);
-    const std::vector<std::string> names = converts_all ? ListInterleavedTitles(session) : std::vector{selected_name};
+    const std::vector<std::string> names = converts_all ? ListConvertibleTitles(session) : std::vector{selected_name};
     const auto client = CreateTitleClient(session);
     Json results = Json::array();
     size_t failure_count = 0;
@@ -181,7 +181,7 @@ struct ConvertCommand {
           session.AwaitResult<Result<TrackChange>>([&](auto done) { client->ConvertTitle(request, std::move(done)); });
       progress_bar.Clear();
       if (change) {
-        results.push_back(ReportConversion(context, *change));
+        if (!converts_all || !HasTracks(change->previous_title)) results.push_back(ReportConversion(context, *change));
         continue;
       }
       const std::string message = fmt::format("cannot convert {}: {}", QuoteText(name), change.error().message);
@@ -190,16 +190,18 @@ struct ConvertCommand {
       results.push_back({{"name", name}, {"result", "failed"}, {"error", change.error().message}});
       ++failure_count;
     }
-    context.PrintResult(results, names.empty() ? "Every title is stored as tracks" : "");
-    if (failure_count > 0) ThrowError("{} of {} titles were not converted", failure_count, names.size());
+    context.PrintResult(results, results.empty() ? "Every title is stored as tracks" : "");
+    if (failure_count > 0) ThrowError("{} of {} titles were not converted", failure_count, results.size());
   }
 
-  static std::vector<std::string> ListInterleavedTitles(ClientSession& session) {
+  // A later version with tracks may be from a conversion that has failed before the nodes stored it, which the listing
+  // does not show. Converting it again only confirms it.
+  static std::vector<std::string> ListConvertibleTitles(ClientSession& session) {
     const auto titles = session.Await<std::vector<proto::TitleInfo>>(
         [&](auto done) { CatalogApi(session.GetHeadends()).ListAllTitles(std::move(done)); });
     std::vector<std::string> names;
     for (const proto::TitleInfo& title : titles) {
-      if (!HasTracks(title)) names.push_back(title.name());
+      if (!HasTracks(title) || title.version() > 1) names.push_back(title.name());
     }
     return names;
   }

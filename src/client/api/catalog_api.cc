@@ -75,6 +75,10 @@ void CatalogApi::RemoveTracks(const std::string& name, const proto::RemoveTracks
           std::move(done));
 }
 
+void CatalogApi::ConfirmTitle(const std::string& name, Completion<proto::TitleInfo> done) {
+  CallApi(client_, {"POST", GetTitlePath(name) + "/confirmation"}, std::move(done));
+}
+
 void CatalogApi::SearchTitles(const std::string& text, const std::string& order, const std::string& after,
                               uint32_t limit, Completion<proto::TitlePage> done) {
   std::string query = fmt::format("&limit={}&brief=true&available=true&search={}", limit, EncodeUrlComponent(text));

@@ -40,6 +40,8 @@ class CatalogApi {
   // Fails with kFailedPrecondition if another client has changed the title since the request's base.
   void RemoveTracks(const std::string& name, const proto::RemoveTracksRequest& request,
                     Completion<proto::TitleInfo> done);
+  // Changes nothing. Returns the current version once the nodes have stored it and its track revision.
+  void ConfirmTitle(const std::string& name, Completion<proto::TitleInfo> done);
 
   // Returns at most `limit` (1 to 1000) titles that are within their availability windows, each with only its name, its
   // versions and its first rendition's duration. If `text` is not empty or `order` is "natural", they are the names

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/hash.h"
-#include "headend/placement/placement.h"
+#include "headend/placement/copy_settlement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 
@@ -88,6 +88,12 @@ bool CatalogContext::IsIntact(const proto::ReplicaRecord& replica) const {
 
 ReplicaPredicate CatalogContext::GetIntactPredicate() const { return std::bind_front(&CatalogContext::IsIntact, this); }
 
+bool CatalogContext::AwaitsCopies(const proto::TitleRecord& title) const {
+  if (!LacksPreparedCopies(title)) return false;
+  const GroupSpaces spaces = GetGroupSpaces(cluster.GetGroups(), store.index());
+  return AwaitsPreparedCopies({spaces, title, loop.GetWallTime()});
+}
+
 std::vector<const proto::ReplicaRecord*> CatalogContext::RankReplicas(const proto::TitleRecord& title, uint64_t version,
                                                                       std::optional<uint32_t> part) const {
   std::multimap<std::tuple<bool, bool, int, double>, const proto::ReplicaRecord*> ranked_replicas;
@@ -117,6 +123,7 @@ proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& tit
   proto::TitleLocation location;
   *location.mutable_title() = version;
   for (const auto* replica : RankReplicas(title, version.version())) *location.add_replicas() = LocateReplica(*replica);
+  location.set_awaits_copies(AwaitsCopies(title));
   return location;
 }
 

@@ -38,6 +38,8 @@ struct CatalogContext {
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] ReplicaPredicate GetIntactPredicate() const;
+  // See AwaitsPreparedCopies.
+  [[nodiscard]] bool AwaitsCopies(const proto::TitleRecord& title) const;
   [[nodiscard]] ReplicaId GenerateReplicaId() const { return ReplicaId{loop.GenerateRandom()}; }
   [[nodiscard]] ReplicaIdGenerator GetReplicaIdGenerator() const {
     return std::bind_front(&CatalogContext::GenerateReplicaId, this);

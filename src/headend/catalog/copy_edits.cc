@@ -1,5 +1,7 @@
 #include "headend/catalog/copy_edits.h"
 
+#include <set>
+
 namespace stripecast {
 namespace {
 
@@ -75,7 +77,8 @@ void AddFeed(proto::TitleRecord& title, GroupIndex group, GroupIndex source_grou
   }
 }
 
-void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate& is_intact) {
+void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate& is_intact,
+                size_t min_successor_count) {
   const proto::ReplicaRecord* member = FindReplica(title, id);
   if (member == nullptr || !IsServing(*member)) return;
   const PartSet stored_parts = GetStoredParts(title);
@@ -83,14 +86,17 @@ void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate&
     return std::ranges::count(copy.replicas, member) == 0 &&
            copy.GetParts([&](const auto& replica) { return IsServing(replica) && is_intact(replica); }) == stored_parts;
   };
-  if (std::ranges::any_of(ListActiveCopies(title), is_successor)) WithdrawCopy(title, GetCopy(title, *member));
+  if (CountCopyGroups(title, is_successor) >= min_successor_count) WithdrawCopy(title, GetCopy(title, *member));
 }
 
 bool NeedsCopyChange(const proto::TitleRecord& title) {
   const std::vector<TitleCopy> copies = ListActiveCopies(title);
   const PartSet stored_parts = GetStoredParts(title);
   const auto is_incomplete = [&](const TitleCopy& copy) { return (stored_parts & ~copy.GetParts(IsActive)).any(); };
-  return !copies.empty() && (copies.size() < title.prepared_copy_count() || std::ranges::any_of(copies, is_incomplete));
+  std::set<GroupIndex> groups;
+  for (const TitleCopy& copy : copies) groups.insert(copy.group);
+  return !copies.empty() && (groups.size() < std::max<size_t>(title.prepared_copy_count(), copies.size()) ||
+                             std::ranges::any_of(copies, is_incomplete));
 }
 
 }  // namespace stripecast

@@ -26,10 +26,13 @@ void AbortCopy(proto::TitleRecord& title, GroupIndex group);
 // Makes the replicas that are being copied to `group` partial ones, as far as `source_group` serves their parts.
 void AddFeed(proto::TitleRecord& title, GroupIndex group, GroupIndex source_group, uint64_t bits_per_second);
 
-// Retires the copy with the serving replica `id`, if another copy serves every stored part from an intact replica.
-void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate& is_intact);
+// Retires the copy with the serving replica `id`, if `min_successor_count` groups have another copy that serves every
+// stored part from an intact replica.
+void RetireCopy(proto::TitleRecord& title, ReplicaId id, const ReplicaPredicate& is_intact,
+                size_t min_successor_count = 1);
 
-// Returns whether an active copy lacks a stored part, or the title has fewer copies than an operator has asked for.
+// Returns whether an active copy lacks a stored part, a group has two, or the title has fewer than an operator has
+// asked for.
 bool NeedsCopyChange(const proto::TitleRecord& title);
 
 }  // namespace stripecast

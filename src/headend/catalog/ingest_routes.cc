@@ -99,6 +99,10 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
            std::bind_front(&IngestRoutes::HandleAddReplicas, this));
   AddRoute("POST", {"/track-removals", ListFieldNames(proto::RemoveTracksRequest())}, Role::kIngest,
            std::bind_front(&IngestRoutes::HandleRemoveTracks, this));
+  AddRoute("POST", "/confirmation", Role::kIngest, [this](const ApiCall& /*call*/, Draft& draft) -> Result<Json> {
+    if (draft.title.current_version() == 0) return context_.store.ExplainMissingTitle(draft.title.name());
+    return ConvertMessageToJson(*FindCurrentVersion(draft.title));
+  });
   AddRoute("DELETE", "/ingests/{ingest_id}", Role::kIngest, HandleAbort);
   AddRoute("DELETE", {"", {}, {"version"}}, Role::kAdmin, std::bind_front(&IngestRoutes::HandleDelete, this));
   context.headend.rpc_server.AddMethod<proto::RefreshCatalogRequest>(
@@ -110,8 +114,8 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
 }
 
 void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler) {
-  const bool changes_version =
-      endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish") || endpoint.pattern == "/track-removals";
+  const bool changes_version = endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish") ||
+                               endpoint.pattern == "/track-removals" || endpoint.pattern == "/confirmation";
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
     if (!call.GetParameter("job_id").empty() || !call.GetParameter("lease_id").empty())

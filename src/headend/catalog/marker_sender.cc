@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "headend/catalog/title_copy.h"
 #include "protocol/group_config.h"
 #include "rpc/rpc_tasks.h"
 
@@ -67,15 +68,35 @@ bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
          detector_.IsConfirmed(context_.store.index().entries().at(title.name()).sequence);
 }
 
-bool MarkerSender::AwaitsReadableSuccessor(const proto::TitleRecord& title) const {
-  return IsWithdrawalPending(title) && IsTitleDamaged(title, context_.GetIntactPredicate());
+Result<> MarkerSender::CheckSuccessor(const proto::TitleRecord& title) const {
+  if (!IsWithdrawalPending(title)) return {};
+  if (IsTitleDamaged(title, context_.GetIntactPredicate())) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "version {} of \"{}\" is in the catalog but not readable, so the previous one is kept; start "
+                     "the nodes of its group, or abandon that group",
+                     title.current_version(), title.name());
+  }
+  // Such a group takes no copy now, but may be the only one that can.
+  const auto is_in_unreadable_group = [&](const proto::ReplicaRecord& replica) {
+    const GroupView* group = context_.cluster.FindGroup(replica.info().group());
+    return IsRetiring(replica) && group != nullptr && !group->IsReadable();
+  };
+  if (context_.AwaitsCopies(title) ||
+      (LacksPreparedCopies(title) && std::ranges::any_of(title.replicas(), is_in_unreadable_group))) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "version {} of \"{}\" is in the catalog but has fewer than its {} prepared copies, so the previous "
+        "one is kept; start any nodes that are down, and retry",
+        title.current_version(), title.name(), title.prepared_copy_count());
+  }
+  return {};
 }
 
 bool MarkerSender::IsSendable(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
   if (!IsConfirmed(title)) return false;
   if (IsServing(replica)) return !AwaitsAddedTrack(title, replica.info().group());
   const bool is_replaced = IsRetiring(replica) && replica.version() != title.current_version();
-  return IsCurrentVersionDurable(title) && !(is_replaced && AwaitsReadableSuccessor(title));
+  return IsCurrentVersionDurable(title) && (!is_replaced || CheckSuccessor(title));
 }
 
 bool MarkerSender::NeedsConfirmation() const {
@@ -200,12 +221,7 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool may_change_
   if (!IsCurrentVersionDurable(title)) co_return result;
   if (may_change_tracks && !result && IsTrackChangePending(title)) co_return result;
   if (!witnessed) co_return witnessed;
-  if (AwaitsReadableSuccessor(title)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "version {} of \"{}\" is in the catalog but not readable, so the previous one is kept; start "
-                        "the nodes of its group, or abandon that group",
-                        title.current_version(), title.name());
-  }
+  if (auto checked = CheckSuccessor(title); !checked) co_return checked;
   if (confirmed) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/false);
   co_return IsWithdrawalPending(title) ? result : Result<>();
 }

@@ -12,7 +12,8 @@ namespace stripecast {
 //
 // The nodes' markers must describe a valid catalog at every moment, since etcd may be lost at any. So a marker is sent
 // only from a confirmed state, and one that withdraws a replica only after its successor's is on a write quorum.
-// A replaced version is withdrawn only while its successor is readable.
+// A replaced version is withdrawn only while its successor is readable, and has each prepared copy that it can get.
+// Until then the replacement is not acknowledged, and the loss of the successor's group reinstates the old version.
 class MarkerSender {
  public:
   MarkerSender(const CatalogContext& context, RollbackDetector& detector) : context_(context), detector_(detector) {}
@@ -51,8 +52,9 @@ class MarkerSender {
   };
   using Requests = std::map<SlotIndex, proto::PutMarkersRequest>;
 
-  // Returns whether a replaced version must stay, because its successor is not readable and may be abandoned.
-  [[nodiscard]] bool AwaitsReadableSuccessor(const proto::TitleRecord& title) const;
+  // Fails with kUnavailable while a replaced version must stay, because its successor is not readable and may be
+  // abandoned, or has yet to get its prepared copies.
+  [[nodiscard]] Result<> CheckSuccessor(const proto::TitleRecord& title) const;
   [[nodiscard]] bool IsConfirmed(const proto::TitleRecord& title) const;
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.

@@ -32,6 +32,16 @@ bool HasLostSuccessor(const CatalogContext& context, const proto::TitleRecord& t
          ListServingReplicas(title, GetPartIndex(replica)).empty() && context.CheckComplete();
 }
 
+// Returns what the release of `replica` depends on. The release of another replica does not change it, so all tracks of
+// a copy can be released in one round.
+auto GetReleaseInputs(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  std::vector<std::pair<ReplicaId, bool>> successors;
+  for (const proto::ReplicaRecord* other : ListServingReplicas(title, GetPartIndex(replica)))
+    successors.emplace_back(GetReplicaId(*other), other->is_damaged());
+  return std::tuple(GetEpoch(title.revision()), title.current_version(), IsCurrentPart(title, replica),
+                    FeedsPartialReplica(title, replica), std::move(successors), replica.SerializeAsString());
+}
+
 }  // namespace
 
 void ReplicaReconciler::StartSteps() {
@@ -106,9 +116,9 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
     return false;
   }
   // Only the owner admits, so the pins are valid only if this head-end still is the owner.
-  auto release = [owner_condition = MakeOwnerCondition(group.config), revision = title.revision()](
+  auto release = [owner_condition = MakeOwnerCondition(group.config), inputs = GetReleaseInputs(title, replica)](
                      Draft& draft, proto::ReplicaRecord& current) {
-    if (draft.title.revision() != revision) return;
+    if (GetReleaseInputs(draft.title, current) != inputs) return;
     draft.conditions.push_back(owner_condition);
     current.clear_retained_mirror_level();
     if (!IsServing(current)) current.set_state(proto::REPLICA_STATE_DELETED);

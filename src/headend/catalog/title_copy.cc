@@ -1,6 +1,7 @@
 #include "headend/catalog/title_copy.h"
 
 #include <ranges>
+#include <set>
 
 namespace stripecast {
 namespace {
@@ -38,6 +39,17 @@ const proto::TrackRevision* TitleCopy::FindServedRevision() const {
   return nullptr;
 }
 
+bool TitleCopy::LacksOnlyAddedTracks() const {
+  const PartSet active_parts = GetParts(IsActive);
+  PartSet missing_parts;
+  for (const uint32_t track : GetCurrentRevision(*version).tracks())
+    missing_parts.set(track, !active_parts.test(track));
+  return std::ranges::any_of(version->track_revisions(), [&](const proto::TrackRevision& revision) {
+    return std::ranges::none_of(revision.tracks(), [&](uint32_t track) { return missing_parts.test(track); }) &&
+           std::ranges::any_of(revision.tracks(), [&](uint32_t track) { return active_parts.test(track); });
+  });
+}
+
 std::vector<TitleCopy> ListCopies(const proto::TitleRecord& title, uint64_t version) {
   std::vector<TitleCopy> copies;
   const proto::TitleInfo* info = FindVersion(title, version);
@@ -66,6 +78,21 @@ PartSet GetStoredParts(const proto::TitleRecord& title) {
     if (IsServing(replica)) parts.set(GetPartIndex(replica));
   }
   return parts;
+}
+
+size_t CountCopyGroups(const proto::TitleRecord& title, const std::function<bool(const TitleCopy&)>& predicate) {
+  std::set<GroupIndex> groups;
+  for (const TitleCopy& copy : ListActiveCopies(title)) {
+    if (predicate(copy)) groups.insert(copy.group);
+  }
+  return groups.size();
+}
+
+bool LacksPreparedCopies(const proto::TitleRecord& title) {
+  if (title.prepared_copy_count() < 2 || FindCurrentVersion(title) == nullptr) return false;
+  const PartSet stored_parts = GetStoredParts(title);
+  const auto is_complete = [&](const TitleCopy& copy) { return copy.GetParts(IsServing) == stored_parts; };
+  return CountCopyGroups(title, is_complete) < title.prepared_copy_count();
 }
 
 TitleCopy GetCopy(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "headend/catalog/title_record.h"
@@ -13,6 +14,8 @@ struct TitleCopy {
   [[nodiscard]] const proto::ReplicaRecord* FindPart(uint32_t part) const;
   // Returns the latest revision whose tracks all have a replica that takes streams; or null.
   [[nodiscard]] const proto::TrackRevision* FindServedRevision() const;
+  // Returns whether the copy has an active replica of each track of some revision, apart from those removed since.
+  [[nodiscard]] bool LacksOnlyAddedTracks() const;
   // Returns the parts that have a replica for which `predicate` holds.
   [[nodiscard]] PartSet GetParts(const auto& predicate) const {
     PartSet parts;
@@ -42,6 +45,12 @@ std::vector<TitleCopy> ListActiveCopies(const proto::TitleRecord& title);
 
 // Returns the parts that a complete copy has: those with a serving replica. Others were lost with their groups.
 PartSet GetStoredParts(const proto::TitleRecord& title);
+
+// Counts the groups with a copy of the current version for which `predicate` holds.
+size_t CountCopyGroups(const proto::TitleRecord& title, const std::function<bool(const TitleCopy&)>& predicate);
+
+// Returns whether fewer groups than a prepared_copy_count of 2 or more serve every stored part of the current version.
+bool LacksPreparedCopies(const proto::TitleRecord& title);
 
 // Returns the copy that contains `replica`, which must belong to a published version.
 TitleCopy GetCopy(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);

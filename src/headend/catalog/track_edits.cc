@@ -1,6 +1,7 @@
 #include "headend/catalog/track_edits.h"
 
 #include "headend/catalog/part_validation.h"
+#include "headend/catalog/title_copy.h"
 #include "headend/catalog/title_edits.h"
 #include "protocol/auxiliary_kinds.h"
 
@@ -59,6 +60,30 @@ Result<proto::TrackRevision> SubtractTracks(const proto::TitleInfo& version, pro
   tracks.erase(std::remove_if(tracks.begin(), tracks.end(), [&](uint32_t track) { return removed_tracks.test(track); }),
                tracks.end());
   return base;
+}
+
+// An added track is in one copy until the others have fetched it. If it succeeds a video or audio track, the removal of
+// that one must wait, or those copies would have no picture or no sound.
+Result<> CheckCopiesStayPlayable(const proto::TitleRecord& title, const proto::TrackRevision& next_revision) {
+  const proto::TitleInfo& version = *FindCurrentVersion(title);
+  for (const auto& [kind, kind_name] :
+       {std::pair(proto::TrackInfo::VIDEO, "video"), std::pair(proto::TrackInfo::AUDIO, "audio")}) {
+    const auto count_copies = [&, kind = kind](const proto::TrackRevision& revision) {
+      PartSet tracks;
+      for (const uint32_t track : ListTracks(version, revision, kind)) tracks.set(track);
+      return CountCopyGroups(title, [&](const TitleCopy& copy) { return (copy.GetParts(IsServing) & tracks).any(); });
+    };
+    const size_t required_count =
+        std::min<size_t>(title.prepared_copy_count(), count_copies(GetCurrentRevision(version)));
+    const size_t remaining_count = count_copies(next_revision);
+    if (remaining_count == 0 || remaining_count >= required_count) continue;
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "only {} of the {} prepared copies of \"{}\" would have {}, because the others have yet to fetch an "
+        "added track; retry after `stripecast titles prepare --replicas {}`",
+        remaining_count, required_count, title.name(), kind_name, title.prepared_copy_count());
+  }
+  return {};
 }
 
 bool IsRepeatedRemoval(const proto::TitleInfo& version, const proto::RemoveTracksRequest& request) {
@@ -141,6 +166,7 @@ Result<proto::TitleInfo> RemoveTracks(proto::TitleRecord& title, const proto::Re
   proto::TitleInfo& version = GetMutableCurrentVersion(title);
   const auto revision = SubtractTracks(version, GetCurrentRevision(version), request);
   if (!revision) return ForwardError(revision);
+  if (const auto playable = CheckCopiesStayPlayable(title, *revision); !playable) return ForwardError(playable);
   AppendRevision(version, *revision, GetEpoch(title.revision()));
   if (!request.renditions().empty()) {
     *version.mutable_renditions() = request.renditions();

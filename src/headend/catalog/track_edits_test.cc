@@ -292,6 +292,33 @@ TEST(TrackEditsTest, ARemovalLeavesOnlyCompleteExports) {
   EXPECT_EQ(title.ListContents(0), "2");
 }
 
+TEST(TrackEditsTest, TheLastAudioOfAPreparedCopyIsRemovedOnlyAfterItHasFetchedTheSuccessor) {
+  TrackTitle title;
+  title.record.set_prepared_copy_count(2);
+  title.CopyTo(1);
+  ASSERT_TRUE(title.AddAudio("b"));
+  proto::RemoveTracksRequest removal = title.MakeRemoval("a");
+  *removal.add_renditions() = MakeTestExport('8', {0, 3});
+  *removal.add_renditions() = MakeTestExport('9', {2, 3});
+  EXPECT_EQ(title.Remove(removal).error().code, ErrorCode::kUnavailable);
+  title.CopyTo(1);
+  EXPECT_TRUE(title.Remove(removal));
+  EXPECT_EQ(title.ListContents(1), "12b");
+}
+
+TEST(TrackEditsTest, ACopyRetiresOnlyWithTheRequiredSuccessors) {
+  TrackTitle title;
+  const auto retire_copy = [&](GroupIndex group) {
+    const ReplicaId id = GetReplicaId(*title.GetGroupCopy(group).FindPart(0));
+    title.ApplyChange([&] { RetireCopy(title.record, id, IsUndamaged, /*min_successor_count=*/2); });
+    return title.ListContents(group).empty();
+  };
+  title.CopyTo(1);
+  title.CopyTo(2);
+  EXPECT_TRUE(retire_copy(0));
+  EXPECT_FALSE(retire_copy(1));
+}
+
 TEST(TrackEditsTest, AMoveRetiresItsSourceOnlyWithEveryTrackInTheTarget) {
   TrackTitle title;
   const std::vector<ReplicaId> ids = title.StartCopyTo(1, GetReplicaId(*title.GetGroupCopy(0).FindPart(0)));

@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 #include "headend/catalog/title_edits.h"
-#include "headend/placement/title_placement.h"
+#include "headend/placement/copy_settlement.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -16,19 +16,6 @@ constexpr size_t kMaxIncomingCount = 32;
 constexpr uint64_t kMaxIncomingBytes = 1 << 30;
 // Bounds the titles that one plan examines for each source group, and among the unsettled ones.
 constexpr size_t kMaxExaminedCount = 256;
-
-uint64_t GetPlannedBytes(const proto::TitleInfo& version, const proto::ReplicaRecord& replica) {
-  return GetStoredBytes(GetStorageInfo(version, replica.info()), GetPlannedMirrorLevel(replica),
-                        GetErasureScheme(replica.info()));
-}
-
-uint64_t CountServingBytes(const TitleCopy& copy) {
-  uint64_t byte_count = 0;
-  for (const proto::ReplicaRecord* replica : copy.replicas) {
-    if (IsServing(*replica)) byte_count += GetPlannedBytes(*copy.version, *replica);
-  }
-  return byte_count;
-}
 
 std::optional<ReplicaId> FindServingId(const TitleCopy& copy) {
   const auto replica = std::ranges::find_if(copy.replicas, [](const auto* record) { return IsServing(*record); });
@@ -89,51 +76,18 @@ class MovePlanner {
       if (entry == titles.end()) entry = titles.begin();
       if (changed_ids_.contains(entry->second->title_id())) continue;
       const TitlePlacement placement(groups_, *entry->second, now_);
-      const auto is_complete = std::bind_front(&TitlePlacement::IsComplete, &placement);
-      if (std::ranges::none_of(placement.copies(), is_complete)) {
-        ReuniteParts(placement);
-      } else if (!std::ranges::all_of(placement.copies(), is_complete)) {
-        for (const TitleCopy& copy : placement.copies()) SettleCopy(placement, copy);
-      } else if (const auto target = placement.ChooseTarget(); target && MayAddReplicas(placement.title())) {
-        PlanArrival(placement, *target);
-      }
+      for (const auto& [source, target] : ListCopyChanges(placement))
+        target ? PlanArrival(placement, *target, source) : PlanRetirement(placement, *source);
     }
-  }
-
-  [[nodiscard]] bool CanComplete(const TitlePlacement& placement, const TitleCopy& copy) const {
-    return groups_.contains(copy.group) && groups_.at(copy.group).accepts_copies && placement.HasRoom(copy.group) &&
-           MayAddReplicas(placement.title());
-  }
-
-  // Completes the largest copy that has room, or else starts a new one.
-  void ReuniteParts(const TitlePlacement& placement) {
-    const TitleCopy* largest = nullptr;
-    for (const TitleCopy& copy : placement.copies()) {
-      if (CanComplete(placement, copy) &&
-          (largest == nullptr || CountServingBytes(copy) > CountServingBytes(*largest))) {
-        largest = &copy;
-      }
-    }
-    if (const auto target = largest != nullptr ? largest->group : placement.ChooseTarget())
-      PlanArrival(placement, *target);
-  }
-
-  // A copy that lacks only added tracks gets them if it can. Other incomplete copies are what a reunion or a repair has
-  // left, and retire.
-  void SettleCopy(const TitlePlacement& placement, const TitleCopy& copy) {
-    if (placement.IsComplete(copy)) return;
-    if (copy.FindServedRevision() != nullptr && &copy == placement.FindCopy(copy.group) &&
-        groups_.contains(copy.group)) {
-      if (CanComplete(placement, copy)) return PlanArrival(placement, copy.group);
-      if (!groups_.at(copy.group).is_readable) return;
-    }
-    if (placement.CountSuccessors(copy) > 0) PlanRetirement(placement, copy);
   }
 
   void PlanRetirement(const TitlePlacement& placement, const TitleCopy& copy) {
     const std::optional<ReplicaId> source = FindServingId(copy);
     if (!source) return;
-    plan_.moves.push_back({TitleId{placement.title().title_id()}, source});
+    plan_.moves.push_back(
+        {.title_id = TitleId{placement.title().title_id()},
+         .source = source,
+         .min_successor_count = std::min(placement.CountSuccessors(copy), placement.CountRequiredCopies())});
     changed_ids_.insert(placement.title().title_id());
   }
 
@@ -165,7 +119,7 @@ class MovePlanner {
 
   void PlanDeparture(const TitlePlacement& placement, const TitleCopy& copy) {
     const GroupSpace& source = groups_[copy.group];
-    if (source.is_draining && placement.CountSuccessors(copy) >= CountRequiredCopies(placement.title())) {
+    if (source.is_draining && placement.CountSuccessors(copy) >= placement.CountRequiredCopies()) {
       return PlanRetirement(placement, copy);
     }
     // SettleTitles comes first for an incomplete copy.
@@ -183,12 +137,6 @@ class MovePlanner {
     if (source.is_draining || groups_[*target].GetFill(moved_bytes) <= source.GetFill(-moved_bytes / 2)) {
       PlanArrival(placement, *target, &copy, keeps_layers);
     }
-  }
-
-  // A drain does not wait for more copies than there are other groups.
-  [[nodiscard]] size_t CountRequiredCopies(const proto::TitleRecord& title) const {
-    const size_t group_count = std::ranges::count(groups_ | std::views::values, false, &GroupSpace::is_draining);
-    return std::max<size_t>(std::min<size_t>(title.prepared_copy_count(), group_count), 1);
   }
 
   void RecordObstacle(const TitlePlacement& placement, GroupIndex source) {

@@ -16,6 +16,8 @@ struct CopyMove {
   std::optional<GroupIndex> target;
   // The target gets the source's mirror levels. A drain omits them if no group has the space.
   bool keeps_layers = false;
+  // Without a target: the complete copies that must remain. The record may have changed since the plan.
+  size_t min_successor_count = 1;
 };
 
 struct MovePlan {

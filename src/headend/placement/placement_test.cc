@@ -73,7 +73,7 @@ struct PlacementTest : testing::Test {
           std::ranges::transform(title.replicas(), std::back_inserter(ids), GetReplicaId);
           PublishCopy(title, target, ids, generate_id);
         } else {
-          RetireCopy(title, move.source.value(), IsUndamaged);
+          RetireCopy(title, move.source.value(), IsUndamaged, move.min_successor_count);
         }
         EraseIf(*title.mutable_replicas(), IsRetiring);
         index.PutTitle(title, 0);
@@ -281,6 +281,106 @@ TEST_F(PlacementTest, ADrainKeepsThePreparedCopyCountIfThereAreEnoughGroups) {
   groups[1].config.set_is_draining(true);
   CompleteMoves(/*is_rebalancing=*/false);
   EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 0, 2));
+}
+
+// A title with tracks. Its replicas of group N have the ids 100 * (N + 1) plus the track's index.
+struct IncompleteCopyPlacementTest : PlacementTest {
+  using Tracks = std::vector<uint32_t>;
+
+  IncompleteCopyPlacementTest() {
+    last_id = 1000;
+    for (int i = 0; i < 3; ++i) AddGroup();
+    title.set_title_id(1);
+    title.set_current_version(1);
+    title.add_versions()->set_version(1);
+    for (int i = 0; i < 3; ++i) *title.mutable_versions(0)->add_tracks() = MakeTestTrack('a', proto::TrackInfo::AUDIO);
+  }
+
+  void AddRevision(const Tracks& tracks) {
+    title.mutable_versions(0)->add_track_revisions()->mutable_tracks()->Add(tracks.begin(), tracks.end());
+  }
+
+  void AddCopy(GroupIndex group, const Tracks& tracks, uint64_t seed = 0) {
+    for (const uint32_t track : tracks) {
+      const ReplicaId id{(100 * (group + 1)) + (10 * seed) + track};
+      proto::ReplicaRecord& replica = AddReplica(title, id, 0, groups.at(group).config);
+      replica.set_version(1);
+      replica.set_state(proto::REPLICA_STATE_SERVING);
+      replica.mutable_info()->set_track(track);
+      replica.mutable_info()->set_seed(seed);
+    }
+    index.PutTitle(title, 0);
+  }
+
+  // Group 1 lacks the added track of a title with two prepared copies.
+  void AddLaggingCopy() {
+    title.set_prepared_copy_count(2);
+    AddRevision({0});
+    AddRevision({0, 1});
+    AddCopy(0, {0, 1});
+    AddCopy(1, {0});
+  }
+
+  proto::TitleRecord title;
+};
+
+TEST_F(IncompleteCopyPlacementTest, ACopyFetchesATrackThatHasReplacedAnother) {
+  AddRevision({0, 1});
+  AddRevision({0, 2});
+  AddCopy(0, {0, 2});
+  AddCopy(1, {0});
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 2, 0));
+}
+
+TEST_F(IncompleteCopyPlacementTest, APreparedCopyFetchesARepairedTrack) {
+  title.set_prepared_copy_count(2);
+  AddRevision({0, 1});
+  AddCopy(0, {0, 1});
+  AddCopy(2, {0});
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_NE(index.FindByReplica(ReplicaId{300}), nullptr);
+}
+
+TEST_F(IncompleteCopyPlacementTest, ADrainingPreparedCopyStaysUntilItHasMoved) {
+  AddLaggingCopy();
+  groups[1].config.set_is_draining(true);
+  groups[2].unreachable_slots = GetSlotBit(5);
+  const MovePlan plan = PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime());
+  EXPECT_THAT(plan.moves, testing::IsEmpty());
+  EXPECT_THAT(plan.drain_obstacles.at(1), HasSubstr("group 2 slot 5 is down"));
+  groups[2].unreachable_slots = 0;
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 0, 2));
+}
+
+TEST_F(IncompleteCopyPlacementTest, APreparedCopyWithoutRoomStaysUntilItHasMoved) {
+  AddLaggingCopy();
+  for (const GroupIndex group : {1, 2}) groups[group].slots[0].status.mutable_storage()->clear_free_bytes();
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+  groups[2].slots[0] = groups[2].slots[1];
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 1);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 0, 2));
+}
+
+TEST_F(IncompleteCopyPlacementTest, ADrainMovesAnIncompleteCopyIfTheCompleteOneIsDegraded) {
+  AddRevision({0});
+  AddRevision({0, 1});
+  AddCopy(0, {0, 1});
+  AddCopy(1, {0});
+  groups[0].unreachable_slots = GetSlotBit(5);
+  groups[1].config.set_is_draining(true);
+  CompleteMoves(/*is_rebalancing=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 0, 2));
+}
+
+TEST_F(IncompleteCopyPlacementTest, TwoCopiesInOneGroupCountAsOne) {
+  title.set_prepared_copy_count(2);
+  AddRevision({0, 1});
+  AddCopy(0, {0, 1});
+  AddCopy(0, {0, 1}, /*seed=*/1);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 2);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(2, 2, 0));
 }
 
 }  // namespace

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "headend/catalog/copy_edits.h"
+#include "headend/placement/copy_settlement.h"
 #include "headend/placement/demand_reporter.h"
 #include "headend/placement/policy/load_forecast.h"
-#include "headend/placement/title_placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
@@ -57,7 +57,8 @@ void ApplyAction(const CatalogContext& context, const PolicyAction& action, Cata
   if (action.IsAddition()) {
     RaiseMirrorLevel(action.mirror_level, replica);
   } else if (action.kind == Kind::kRetire) {
-    RetireCopy(draft.title, GetReplicaId(replica), context.GetIntactPredicate());
+    RetireCopy(draft.title, GetReplicaId(replica), context.GetIntactPredicate(),
+               std::max(draft.title.prepared_copy_count(), 1U));
   } else if (action.mirror_level < level) {
     replica.set_retained_mirror_level(std::max(replica.retained_mirror_level(), level));
     replica.mutable_info()->set_mirror_level(action.mirror_level);
@@ -70,7 +71,9 @@ void ApplyMove(const CatalogContext& context, const CopyMove& move, CatalogStore
       (source == nullptr || !IsServing(*source) || FindRestoredGroup(context, source->info().group()) == nullptr)) {
     return;
   }
-  if (!move.target) return RetireCopy(draft.title, move.source.value_or(ReplicaId{}), context.GetIntactPredicate());
+  if (!move.target)
+    return RetireCopy(draft.title, move.source.value_or(ReplicaId{}), context.GetIntactPredicate(),
+                      move.min_successor_count);
   // What the title seems to lack may be in a group that has yet to be restored.
   if (source == nullptr && !context.CheckComplete()) return;
   const int first_index = draft.title.replicas_size();
@@ -81,6 +84,23 @@ void ApplyMove(const CatalogContext& context, const CopyMove& move, CatalogStore
     if (const auto* original = model.FindPart(GetPartIndex(replica)))
       RaiseMirrorLevel(GetPlannedMirrorLevel(*original), replica);
   }
+}
+
+// Counts the prepared copies that the move planner is about to make, beyond those in `planned_groups`. A copy in a
+// group that is not readable is not replaced.
+size_t CountFurtherCopies(const TitlePlacement& placement, const std::vector<GroupIndex>& planned_groups) {
+  if (!AwaitsPreparedCopies(placement)) return 0;
+  size_t kept_count = planned_groups.size();
+  size_t target_count = placement.CountPossibleTargets();
+  for (const TitleCopy& copy : placement.copies()) {
+    if (copy.GetParts(IsMove).any()) {
+      ++target_count;
+    } else if (!placement.groups().contains(copy.group) || !placement.groups().at(copy.group).is_readable) {
+      ++kept_count;
+    }
+  }
+  const size_t prepared_count = placement.title().prepared_copy_count();
+  return std::min(prepared_count - std::min(prepared_count, kept_count), target_count);
 }
 
 void LogActions(const DemandSnapshot& snapshot, const std::vector<PolicyAction>& actions) {
@@ -146,10 +166,7 @@ void ReplicaPlanner::FetchPreparationStatus(TitleId title_id, Completion<Prepara
     if (title->prepared_viewer_count() == 0) builder.AddPreparation(*title);
     PreparationStatus status = GetPreparationStatus(GetSettings(), builder.TakeSnapshot(), title_id);
     const GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
-    const size_t missing_count =
-        title->prepared_copy_count() - std::min<size_t>(title->prepared_copy_count(), ListActiveCopies(*title).size());
-    const size_t added_count =
-        std::min(missing_count, TitlePlacement(spaces, *title, context_.loop.GetWallTime()).CountPossibleTargets());
+    const size_t added_count = CountFurtherCopies({spaces, *title, context_.loop.GetWallTime()}, status.groups);
     status.copy_count = status.groups.size() + added_count;
     status.pending_replica_count += added_count * GetStoredParts(*title).count();
     done(std::move(status));
@@ -237,7 +254,7 @@ void ReplicaPlanner::RunRound(const proto::GetDemandRequest& request, const prot
 
 SnapshotBuilder ReplicaPlanner::StartSnapshot(const proto::DemandReport& report) const {
   const CatalogIndex& index = context_.store.index();
-  SnapshotBuilder builder(context_.cluster.GetGroups(), index, cost_model_);
+  SnapshotBuilder builder(context_.cluster.GetGroups(), index, cost_model_, context_.loop.GetWallTime());
   for (const auto& demand : report.groups()) builder.AddDemand(demand);
   for (const std::string& name : index.prepared_names()) builder.AddPreparation(*index.FindByExactName(name));
   return builder;

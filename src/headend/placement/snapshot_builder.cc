@@ -1,5 +1,6 @@
 #include "headend/placement/snapshot_builder.h"
 
+#include "headend/placement/copy_settlement.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -13,11 +14,11 @@ double GetCrowdBitrate(const proto::RenditionInfo& storage) {
 }  // namespace
 
 SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index,
-                                 CostModel cost_model)
-    : groups_(groups), index_(index), cost_model_(cost_model) {
+                                 CostModel cost_model, WallTime now)
+    : groups_(groups), index_(index), cost_model_(cost_model), now_(now) {
   snapshot_.title_bytes = index.totals().data_bytes;
   snapshot_.base_bytes = index.totals().data_bytes + index.totals().parity_bytes;
-  for (const auto& [group_index, space] : GetGroupSpaces(groups, index)) {
+  for (const auto& [group_index, space] : spaces_) {
     snapshot_.stored_bytes += index.GetGroupContents(group_index).stored_bytes;
     snapshot_.reclaiming_bytes += index.GetGroupContents(group_index).reclaiming_bytes;
     snapshot_.groups.resize(group_index + 1);
@@ -121,11 +122,12 @@ TitleSnapshot* SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
                            storage.parity_bytes(),
                            {storage.mirror_layer_bytes().begin(), storage.mirror_layer_bytes().end()}});
   }
+  const std::set<GroupIndex> completed_groups = ListCompletedGroups(title);
   bool has_serving_copy = false;
   for (const TitleCopy& copy : ListActiveCopies(title)) {
     const auto group = groups_.find(copy.group);
     if (group == groups_.end() || !group->second.IsReadable() || copy.GetParts(IsMove).any()) continue;
-    added.copies.push_back(DescribeCopy(copy, added.parts));
+    added.copies.push_back(DescribeCopy(copy, added.parts, completed_groups.contains(copy.group)));
     has_serving_copy |= copy.GetParts(IsServing).any();
   }
   if (!has_serving_copy) return nullptr;
@@ -135,13 +137,25 @@ TitleSnapshot* SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
   return &snapshot_.titles.emplace_back(std::move(added));
 }
 
-CopySnapshot SnapshotBuilder::DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts) const {
+std::set<GroupIndex> SnapshotBuilder::ListCompletedGroups(const proto::TitleRecord& title) const {
+  std::set<GroupIndex> groups;
+  if (!index_.unsettled_titles().contains(TitleId{title.title_id()})) return groups;
+  const TitlePlacement placement(spaces_, title, now_);
+  for (const CopyChange& change : ListCopyChanges(placement)) {
+    if (change.target) groups.insert(*change.target);
+  }
+  return groups;
+}
+
+CopySnapshot SnapshotBuilder::DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts,
+                                           bool will_be_completed) const {
   using State = ReplicaSnapshot::State;
-  CopySnapshot described{.group = copy.group, .is_copying = copy.GetParts(IsCopying).any()};
+  CopySnapshot described{.group = copy.group, .is_copying = will_be_completed || copy.GetParts(IsCopying).any()};
   for (const PartSnapshot& part : parts) {
     const proto::ReplicaRecord* replica = copy.FindPart(part.index);
-    if (replica == nullptr || !IsActive(*replica) || !IsReplicaIntact(groups_, *replica)) {
-      described.replicas.push_back({.state = State::kUnusable});
+    const bool is_missing = replica == nullptr || !IsActive(*replica);
+    if (is_missing || !IsReplicaIntact(groups_, *replica)) {
+      described.replicas.push_back({.state = is_missing && will_be_completed ? State::kBusy : State::kUnusable});
       continue;
     }
     const bool is_busy = IsCopying(*replica) || replica->target_mirror_level() != 0;

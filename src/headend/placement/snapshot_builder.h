@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "headend/catalog/title_copy.h"
 #include "headend/placement/cost_model.h"
@@ -13,7 +14,8 @@ namespace stripecast {
 // Assembles the input of the demand policy. `groups` and `index` must not change during its lifetime.
 class SnapshotBuilder {
  public:
-  SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index, CostModel cost_model);
+  SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index, CostModel cost_model,
+                  WallTime now);
 
   void AddDemand(const proto::GroupDemand& demand);
   // Adds `title` even if it has no demand, if it has something to reclaim.
@@ -25,12 +27,18 @@ class SnapshotBuilder {
  private:
   // Returns null if no copy in a readable group serves.
   TitleSnapshot* AddTitle(const proto::TitleRecord& title);
-  [[nodiscard]] CopySnapshot DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts) const;
+  // Returns the groups whose copies of `title` are about to get the parts that they lack.
+  [[nodiscard]] std::set<GroupIndex> ListCompletedGroups(const proto::TitleRecord& title) const;
+  // With `will_be_completed`, the missing parts count as being copied.
+  [[nodiscard]] CopySnapshot DescribeCopy(const TitleCopy& copy, const std::vector<PartSnapshot>& parts,
+                                          bool will_be_completed) const;
   void CountPendingWrites();
 
   const std::map<GroupIndex, GroupView>& groups_;
   const CatalogIndex& index_;
   CostModel cost_model_;
+  WallTime now_;
+  GroupSpaces spaces_ = GetGroupSpaces(groups_, index_);
   DemandSnapshot snapshot_;
   absl::flat_hash_map<TitleId, size_t> title_indexes_;
 };

@@ -2,6 +2,9 @@
 
 #include <limits>
 #include <ranges>
+#include <set>
+
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -10,6 +13,19 @@ namespace {
 constexpr Duration kRefusalDuration = 2min;
 
 }  // namespace
+
+uint64_t GetPlannedBytes(const proto::TitleInfo& version, const proto::ReplicaRecord& replica) {
+  return GetStoredBytes(GetStorageInfo(version, replica.info()), GetPlannedMirrorLevel(replica),
+                        GetErasureScheme(replica.info()));
+}
+
+uint64_t CountServingBytes(const TitleCopy& copy) {
+  uint64_t byte_count = 0;
+  for (const proto::ReplicaRecord* replica : copy.replicas) {
+    if (IsServing(*replica)) byte_count += GetPlannedBytes(*copy.version, *replica);
+  }
+  return byte_count;
+}
 
 const TitleCopy* TitlePlacement::FindCopy(GroupIndex group) const {
   const TitleCopy* largest = nullptr;
@@ -21,10 +37,19 @@ const TitleCopy* TitlePlacement::FindCopy(GroupIndex group) const {
 }
 
 size_t TitlePlacement::CountSuccessors(const TitleCopy& source) const {
-  return std::ranges::count_if(copies_, [&](const TitleCopy& copy) {
-    return &copy != &source && groups_.contains(copy.group) && groups_.at(copy.group).refusal_cause.empty() &&
-           copy.GetParts(IsServingUndamaged) == stored_parts_;
-  });
+  std::set<GroupIndex> groups;
+  for (const TitleCopy& copy : copies_) {
+    if (&copy != &source && groups_.contains(copy.group) && groups_.at(copy.group).refusal_cause.empty() &&
+        copy.GetParts(IsServingUndamaged) == stored_parts_) {
+      groups.insert(copy.group);
+    }
+  }
+  return groups.size();
+}
+
+size_t TitlePlacement::CountRequiredCopies() const {
+  const size_t group_count = std::ranges::count(groups_ | std::views::values, false, &GroupSpace::is_draining);
+  return std::max<size_t>(std::min<size_t>(title_.prepared_copy_count(), group_count), 1);
 }
 
 bool TitlePlacement::HasSources(std::optional<GroupIndex> group) const {
@@ -62,9 +87,7 @@ bool TitlePlacement::HasRoom(GroupIndex group, const TitleCopy* model, uint64_t 
 }
 
 bool TitlePlacement::IsCandidate(GroupIndex group) const {
-  const TitleCopy* copy = FindCopy(group);
-  return groups_.at(group).refusal_cause.empty() &&
-         (copy == nullptr || (!IsComplete(*copy) && copy->GetParts(IsCopying).none()));
+  return groups_.at(group).refusal_cause.empty() && FindCopy(group) == nullptr;
 }
 
 std::optional<GroupIndex> TitlePlacement::ChooseTarget(const TitleCopy* model, uint64_t rebalance_generation) const {

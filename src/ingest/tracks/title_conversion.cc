@@ -1,7 +1,9 @@
 // Replaces an interleaved version by one with the same samples, unit times and source hashes, stored as tracks.
 #include "base/quote.h"
+#include "ingest/upload/change_confirmation.h"
 #include "ingest/upload/track_upload.h"
 #include "io/loop_tasks.h"
+#include "media/rendition_media.h"
 #include "media/tracks/omitted_streams.h"
 #include "protocol/title_tracks.h"
 
@@ -108,21 +110,20 @@ class ConvertedContent : public IngestContent {
 // Returns a phrase for each stream that the units of a rendition have and its media description lacks.
 Task<std::vector<std::string>> FindOmittedStreams(const TitleContext& context, const proto::TitleLocation& title,
                                                   uint32_t rendition) {
-  constexpr size_t kProbedBytes = size_t{8} << 20;
   StoredUnitReader reader(context, title, {rendition}, MakeLocator(context, title.title().name()));
   const auto fetched = co_await reader.FetchManifests();
   if (!fetched) co_return ForwardError(fetched);
-  std::string file_start;
-  while (file_start.size() < kProbedBytes) {
+  const Manifest& manifest = reader.manifests().front();
+  const auto media = RenditionMedia::Parse(manifest.media_description, manifest.unit_count());
+  if (!media) co_return ForwardError(media);
+  const auto scanner = std::make_shared<OmittedStreamScanner>((*media)->description());
+  while (scanner->NeedsUnits()) {
     const auto units = co_await reader.ReadBatch();
     if (!units) co_return ForwardError(units);
     if (units->empty()) break;
-    for (const StoredUnit& unit : *units) file_start += AsText(unit.data.span());
+    for (const StoredUnit& unit : *units) scanner->AddUnit(unit.data.span());
   }
-  const auto probe =
-      ComputeOnWorker(context.loop, [file_start = std::move(file_start), manifest = reader.manifests().front()] {
-        return ListOmittedStreams(InputFile::FromBytes(file_start), manifest);
-      });
+  const auto probe = ComputeOnWorker(context.loop, [scanner] { return scanner->ListStreams(); });
   co_return co_await probe;
 }
 
@@ -133,7 +134,11 @@ Task<TrackChange> RunConversion(const TitleContext& context, ConvertRequest requ
   const auto location = co_await locate();
   if (!location) co_return ForwardError(location);
   const proto::TitleInfo& title = location->title();
-  if (HasTracks(title)) co_return TrackChange{title, title};
+  if (HasTracks(title)) {
+    const auto confirmed = co_await ConfirmTitle(context, title);
+    if (!confirmed) co_return ForwardError(confirmed);
+    co_return TrackChange{title, title};
+  }
 
   std::vector<std::string> warnings;
   for (const uint32_t rendition : ListCurrentParts(title)) {
@@ -163,6 +168,8 @@ Task<TrackChange> RunConversion(const TitleContext& context, ConvertRequest requ
   constexpr auto kGetSource = &proto::RenditionInfo::source_sha256;
   if (current && HasTracks(current->title()) &&
       std::ranges::equal(current->title().renditions(), title.renditions(), {}, kGetSource, kGetSource)) {
+    const auto confirmed = co_await ConfirmTitle(context, current->title());
+    if (!confirmed) co_return ForwardError(confirmed);
     co_return TrackChange{title, current->title(), std::move(warnings)};
   }
   co_return ForwardError(result);

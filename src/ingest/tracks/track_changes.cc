@@ -2,6 +2,7 @@
 // client's change has come first.
 #include "base/quote.h"
 #include "ingest/tracks/added_tracks.h"
+#include "ingest/upload/change_confirmation.h"
 #include "ingest/upload/track_info.h"
 #include "ingest/upload/track_upload.h"
 #include "io/loop_tasks.h"
@@ -179,7 +180,10 @@ Task<TrackChange> AddToRevision(const TitleContext& context, const AddTracksRequ
   begin_request.set_base_track_revision(GetCurrentRevision(base.title()).revision());
   auto result = co_await RunIngestAttempts(context, begin_request, content, request.on_progress);
   if (!result) co_return ForwardError(result);
-  co_return TrackChange{base.title(), result->was_already_saved ? base.title() : result->title, result->warnings};
+  if (!result->was_already_saved) co_return TrackChange{base.title(), result->title, result->warnings};
+  const auto confirmed = co_await ConfirmTitle(context, base.title());
+  if (!confirmed) co_return ForwardError(confirmed);
+  co_return TrackChange{base.title(), base.title(), result->warnings};
 }
 
 Task<TrackChange> RemoveFromRevision(const TitleContext& context, const std::vector<uint64_t>& track_ids,
@@ -197,7 +201,11 @@ Task<TrackChange> RemoveFromRevision(const TitleContext& context, const std::vec
     const std::optional<uint32_t> index = FindTrackIndex(title, GetCurrentRevision(title), id);
     if (index && std::erase(tracks, *index) > 0) request.add_track_ids(id);
   }
-  if (request.track_ids().empty()) co_return TrackChange{title, title};
+  if (request.track_ids().empty()) {
+    const auto confirmed = co_await ConfirmTitle(context, title);
+    if (!confirmed) co_return ForwardError(confirmed);
+    co_return TrackChange{title, title};
+  }
   proto::TitleLocation next = base;
   const auto updated = co_await UpdateExports(context, next, tracks);
   if (!updated) co_return ForwardError(updated);
@@ -207,8 +215,10 @@ Task<TrackChange> RemoveFromRevision(const TitleContext& context, const std::vec
                         QuoteText(title.name()));
   }
   *request.mutable_renditions() = next.title().renditions();
-  const auto changed =
-      co_await CallAsync<proto::TitleInfo>(&CatalogApi::RemoveTracks, context.catalog, title.name(), request);
+  const auto remove_tracks = [&] {
+    return CallAsync<proto::TitleInfo>(&CatalogApi::RemoveTracks, context.catalog, title.name(), request);
+  };
+  const auto changed = co_await SendAfterPreparedCopies(context, title.name(), remove_tracks);
   if (!changed) co_return ForwardError(changed);
   co_return TrackChange{title, *changed};
 }
@@ -217,7 +227,13 @@ Task<TrackChange> RemoveFromRevision(const TitleContext& context, const std::vec
 
 Task<TrackChange> RunTrackAddition(const TitleContext& context, AddTracksRequest request) {
   const auto add_tracks = std::bind_front(AddToRevision, std::cref(context), std::cref(request));
-  co_return co_await RetryOnLaterRevision<TrackChange>(context, request.name, add_tracks);
+  auto change = co_await RetryOnLaterRevision<TrackChange>(context, request.name, add_tracks);
+  if (!change) co_return change;
+  // The nodes have stored the change, so a failure of the wait does not undo it.
+  const Result<bool> waited = co_await WaitForPreparedCopies(context, request.name);
+  if (!waited)
+    change->warnings.push_back("the tracks may not be in every prepared copy yet: " + waited.error().message);
+  co_return change;
 }
 
 Task<TrackChange> RunTrackRemoval(const TitleContext& context, std::string name, std::vector<uint64_t> track_ids) {

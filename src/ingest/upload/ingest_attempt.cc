@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/quote.h"
+#include "ingest/upload/change_confirmation.h"
 #include "io/loop_tasks.h"
 #include "protocol/replica_reader.h"
 
@@ -146,7 +147,13 @@ class Ingest {
 
     // The base makes a repetition fail, and its caller then looks at the title.
     if (begin_request_.base_version() == 0) RecordPublishAttempt(grant, *request);
-    auto title = co_await CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, *request);
+    const auto publish = [&] {
+      return CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, *request);
+    };
+    // A new title has no prepared copies.
+    const Task<proto::TitleInfo> publication =
+        grant.last_version() == 0 ? publish() : SendAfterPreparedCopies(context_, grant.name(), publish);
+    auto title = co_await publication;
     if (!title) co_return ForwardError(title);
     attempt.result().title = std::move(*title);
     co_return std::move(attempt.result());
