@@ -42,7 +42,8 @@ size_t CountWaitingReplicas(const proto::TitleRecord& title) {
   });
 }
 
-// Waits for every node of `group`, and fails unless a write quorum has stored the markers.
+}  // namespace
+
 Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request) {
   std::vector<Task<>> calls;
   for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
@@ -60,8 +61,6 @@ Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::Put
   }
   co_return {};
 }
-
-}  // namespace
 
 bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
   return detector_.IsConfirmed(context_.store.state().sequence()) ||

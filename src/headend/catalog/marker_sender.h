@@ -7,6 +7,9 @@
 
 namespace stripecast {
 
+// Waits for every node of `group`, and fails unless a write quorum has stored the markers.
+Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request);
+
 // Delivers commit markers and tombstones to the nodes. A marker stays pending in the catalog until every current holder
 // of a slot has it, so delivery survives the failure of nodes and head-ends.
 //

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/quote.h"
+#include "headend/catalog/rights_copier.h"
 #include "headend/catalog/title_edits.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/title_name.h"
@@ -22,9 +23,9 @@ bool IsObsolete(const proto::StampEntry& entry, const proto::TitleRecord* title)
   const bool is_unbounded = entry.start_unix_s() == 0 && entry.end_unix_s() == 0;
   if (title == nullptr) return is_unbounded;
   if (title->rights().command() < entry.command()) return false;
+  if (title->last_version() == 0) return is_unbounded;
   // The tombstones of a deleted title may have an earlier window, which even an unbounded one must override.
-  if (title->current_version() == 0) return is_unbounded && title->last_version() == 0;
-  return IsCurrentVersionDurable(*title);
+  return title->current_version() == 0 ? HasRightsCopy(*title) : IsCurrentVersionDurable(*title);
 }
 
 }  // namespace
@@ -62,6 +63,7 @@ bool ApplyPendingWindow(const proto::CatalogStamp& stamp, proto::TitleRecord& ti
 }
 
 bool RemoveObsoleteWindows(const std::function<const proto::TitleRecord*(std::string_view)>& find_title,
+                           const std::function<bool(const proto::TitleRecord&)>& needs_copy,
                            uint64_t confirmed_sequence, proto::CatalogState& state) {
   if (confirmed_sequence == 0) return false;
   proto::CatalogStamp update;
@@ -72,7 +74,8 @@ bool RemoveObsoleteWindows(const std::function<const proto::TitleRecord*(std::st
   bool has_obsolete_entry = false;
   for (const proto::StampEntry& entry : state.stamp().entries()) {
     if (!IsPendingWindow(entry) || !IsBelowWindowWatermark(update, entry)) continue;
-    if (IsObsolete(entry, find_title(entry.name()))) {
+    const proto::TitleRecord* title = find_title(entry.name());
+    if (IsObsolete(entry, title) && (title == nullptr || !needs_copy(*title))) {
       has_obsolete_entry = true;
     } else {
       SetNextVersion(state, *update.add_entries() = entry);

@@ -20,8 +20,10 @@ Result<> AddPendingWindow(const proto::TitleRecord& title, proto::CatalogState& 
 bool ApplyPendingWindow(const proto::CatalogStamp& stamp, proto::TitleRecord& title);
 
 // Removes the pending windows that no restore needs, of those that were stored up to `confirmed_sequence`; see
-// RollbackDetector. `find_title` returns null for an unknown name. Returns whether `state` has changed.
+// RollbackDetector. `find_title` returns null for an unknown name, and `needs_copy` whether RightsCopier has yet to
+// store a title's rights in another group. Returns whether `state` has changed.
 bool RemoveObsoleteWindows(const std::function<const proto::TitleRecord*(std::string_view)>& find_title,
+                           const std::function<bool(const proto::TitleRecord&)>& needs_copy,
                            uint64_t confirmed_sequence, proto::CatalogState& state);
 
 }  // namespace stripecast

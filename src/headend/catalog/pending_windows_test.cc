@@ -47,7 +47,8 @@ class PendingWindowsTest : public testing::Test {
 
   bool RemoveWindows(uint64_t confirmed_sequence) {
     const auto find_title = [this](std::string_view name) { return &titles_.at(std::string(name)); };
-    const bool has_changed = RemoveObsoleteWindows(find_title, confirmed_sequence, state_);
+    const auto needs_copy = [this](const proto::TitleRecord&) { return needs_copy_; };
+    const bool has_changed = RemoveObsoleteWindows(find_title, needs_copy, confirmed_sequence, state_);
     state_.set_sequence(state_.sequence() + 1);
     return has_changed;
   }
@@ -55,6 +56,7 @@ class PendingWindowsTest : public testing::Test {
   proto::CatalogState state_;
   std::map<std::string, proto::TitleRecord> titles_;
   uint64_t last_command_ = 0;
+  bool needs_copy_ = false;
 };
 
 TEST_F(PendingWindowsTest, AppliesOnlyALaterCommandInAnyNormalization) {
@@ -104,6 +106,20 @@ TEST_F(PendingWindowsTest, KeepsAnUnboundedWindowOnlyForADeletedTitle) {
   ASSERT_TRUE(SetWindow("deleted", 0));
   titles_["deleted"].set_last_version(1);
   EXPECT_FALSE(RemoveWindows(state_.sequence()));
+}
+
+TEST_F(PendingWindowsTest, KeepsAnEntryUntilItsTitlesRightsAreCopied) {
+  ASSERT_TRUE(SetWindow("saved", 100));
+  ASSERT_TRUE(SetWindow("deleted", 100));
+  PublishTitle("saved");
+  proto::TitleRecord& deleted = titles_["deleted"];
+  deleted.set_last_version(1);
+  deleted.mutable_rights_copies()->set_command(deleted.rights().command());
+  needs_copy_ = true;
+  EXPECT_FALSE(RemoveWindows(state_.sequence()));
+  needs_copy_ = false;
+  EXPECT_TRUE(RemoveWindows(state_.sequence()));
+  EXPECT_THAT(ListPendingNames(state_.stamp()), IsEmpty());
 }
 
 TEST_F(PendingWindowsTest, RefusesOnlyNewNamesAtTheLimit) {

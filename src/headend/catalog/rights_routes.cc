@@ -136,6 +136,7 @@ Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_wi
     result = co_await detector_.UpdateDurableState(record_command);
   }
   const Result<> enforced = co_await streams_.EnforceRights(title);
+  if (result && title.current_version() != 0) result = co_await copier_.CopyRights(title);
   for (const Task<>& refresh : refreshes) co_await refresh;
   co_return result ? enforced : result;
 }
@@ -166,6 +167,7 @@ Task<> RightsRoutes::RestorePendingWindow(std::string name) {
 }
 
 void RightsRoutes::ReconcilePendingWindows() {
+  copier_.StartStep();
   if (reconciliations_.running_count() != 0) return;
   proto::CatalogState state = context_.store.state();
   for (const proto::StampEntry& entry : state.stamp().entries()) {
@@ -175,7 +177,9 @@ void RightsRoutes::ReconcilePendingWindows() {
   }
   const auto remove_windows = [this](proto::CatalogState& edited) {
     const auto find_title = [this](std::string_view name) { return context_.store.FindByName(name); };
-    return context_.CheckComplete() && RemoveObsoleteWindows(find_title, detector_.GetConfirmedSequence(), edited);
+    const auto needs_copy = [this](const auto& title) { return copier_.FindTargetGroup(title) != nullptr; };
+    return context_.CheckComplete() &&
+           RemoveObsoleteWindows(find_title, needs_copy, detector_.GetConfirmedSequence(), edited);
   };
   if (!remove_windows(state)) return;
   const CatalogStore::StateEdit edit = [remove_windows](CatalogStore::StateDraft& draft) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "headend/catalog/marker_sender.h"
+#include "headend/catalog/rights_copier.h"
 #include "headend/catalog/title_rights.h"
 #include "headend/cluster/command_order.h"
 
@@ -12,7 +13,8 @@ class RightsRoutes {
   RightsRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender,
                CommandOrder& commands, TitleStreams& streams);
 
-  // Starts to move the stamp's pending windows to the markers of saved titles. The catalog must be complete.
+  // Starts to move the stamp's pending windows to markers, and to copy the rights that only one group has. The catalog
+  // must be complete.
   void ReconcilePendingWindows();
 
  private:
@@ -34,6 +36,7 @@ class RightsRoutes {
   RollbackDetector& detector_;
   MarkerSender& marker_sender_;
   TitleStreams& streams_;
+  RightsCopier copier_{context_, detector_};
   TaskGroup calls_;
   TaskGroup reconciliations_;
 };
