@@ -84,10 +84,13 @@ class MovePlanner {
   void PlanRetirement(const TitlePlacement& placement, const TitleCopy& copy) {
     const std::optional<ReplicaId> source = FindServingId(copy);
     if (!source) return;
-    plan_.moves.push_back(
-        {.title_id = TitleId{placement.title().title_id()},
-         .source = source,
-         .min_successor_count = std::min(placement.CountSuccessors(copy), placement.CountRequiredCopies())});
+    CopyMove& move = plan_.moves.emplace_back(CopyMove{TitleId{placement.title().title_id()}, source});
+    move.min_successor_count = std::min(placement.CountSuccessors(copy), placement.CountRequiredCopies());
+    if (placement.CountRequiredCopies() < placement.title().prepared_copy_count()) {
+      for (const auto& [index, group] : groups_) {
+        if (group.is_draining) move.draining_groups.push_back(index);
+      }
+    }
     changed_ids_.insert(placement.title().title_id());
   }
 

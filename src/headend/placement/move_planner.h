@@ -18,6 +18,8 @@ struct CopyMove {
   bool keeps_layers = false;
   // Without a target: the complete copies that must remain. The record may have changed since the plan.
   size_t min_successor_count = 1;
+  // The drains because of which that count is below the prepared_copy_count. One may have been cancelled meanwhile.
+  std::vector<GroupIndex> draining_groups;
 };
 
 struct MovePlan {

@@ -20,6 +20,8 @@ constexpr Duration kIntervalPerTitle = 200us;
 constexpr Duration kMinBalancedDuration = 2s;
 constexpr Duration kDemandTimeout = 1s;
 constexpr int kScannedTitlesPerRound = 2000;
+// A batch of catalog updates leaves half of a transaction's conditions to its last update.
+constexpr size_t kMaxDrainConditionCount = kMaxTransactionOperations / 4;
 
 using Kind = PolicyAction::Kind;
 
@@ -70,6 +72,11 @@ void ApplyMove(const CatalogContext& context, const CopyMove& move, CatalogStore
   if (move.source &&
       (source == nullptr || !IsServing(*source) || FindRestoredGroup(context, source->info().group()) == nullptr)) {
     return;
+  }
+  for (const GroupIndex index : move.draining_groups | std::views::take(kMaxDrainConditionCount)) {
+    const GroupView* group = context.cluster.FindGroup(index);
+    if (group == nullptr || !group->config.is_draining()) return;
+    draft.conditions.push_back(MakeDrainCondition(group->config));
   }
   if (!move.target)
     return RetireCopy(draft.title, move.source.value_or(ReplicaId{}), context.GetIntactPredicate(),

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "tests/simulation/system/copy_simulation.h"
 #include "tests/simulation/system/disk_simulation.h"
 #include "tests/simulation/system/fault_injector.h"
 #include "tests/simulation/system/fencing_check.h"
@@ -96,6 +97,7 @@ Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_coun
     if (workload == Workload::kDisks) RunDiskPhases(world);
     if (workload == Workload::kShards) RunShardPhases(world);
     if (workload == Workload::kMoves) RunMovePhases(world, viewer_count);
+    if (workload == Workload::kCopies) RunCopyPhases(world);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

@@ -10,6 +10,7 @@ enum class Workload : uint8_t {
   kDisks,     // Rebuilds and repairs, under faults of one disk at a time.
   kShards,    // Accounts, under moves of their shards and outages of whole groups.
   kMoves,     // Viewers of titles with two copies, under outages and drains of whole groups.
+  kCopies,    // Changes of tracks and replacements of titles with two copies, under drains and faults.
 };
 
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first

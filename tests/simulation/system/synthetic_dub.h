@@ -8,10 +8,11 @@
 
 namespace stripecast {
 
-// Adds the units of `content`, which must outlive it, to a title as an audio track.
+// Adds the units of `content`, which must outlive it, to a title as a track of `kind`.
 class SyntheticDub : public IngestContent {
  public:
-  explicit SyntheticDub(const SyntheticTitle& content) : content_(content) {}
+  explicit SyntheticDub(const SyntheticTitle& content, proto::TrackInfo::Kind kind = proto::TrackInfo::AUDIO)
+      : content_(content), kind_(kind) {}
 
   Task<> OpenSources(proto::BeginIngestRequest& request) override {
     request.set_track_count(1);
@@ -30,7 +31,7 @@ class SyntheticDub : public IngestContent {
     proto::PublishIngestRequest request;
     proto::TrackInfo& track = *request.add_tracks() =
         SummarizeTrack(part->manifest, GetErasureScheme(writer.replica()));
-    track.set_kind(proto::TrackInfo::AUDIO);
+    track.set_kind(kind_);
     request.add_track_replica_ids(writer.replica().replica_id());
     track_id_ = track.track_id();
     co_return request;
@@ -40,6 +41,7 @@ class SyntheticDub : public IngestContent {
 
  private:
   const SyntheticTitle& content_;
+  proto::TrackInfo::Kind kind_;
   uint64_t track_id_ = 0;
 };
 
