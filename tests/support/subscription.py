@@ -7,7 +7,7 @@ from typing import Any
 
 # Field numbers in src/protocol/viewer.proto.
 SUBSCRIBED_FIELD, REJECTION_FIELD = 1, 3
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 
 
 def encode_varint(number: int) -> bytes:
