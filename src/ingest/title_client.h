@@ -50,6 +50,8 @@ struct IngestRequest {
   std::vector<std::string> master_sha256s;
   // That of the backup which is the only source. It does not apply if `splitters` turn the backup into tracks.
   std::optional<proto::TitleIdentity> identity;
+  // Optional. It runs on a worker after the upload, and its failure prevents the publication.
+  std::function<Result<>()> check_sources;
 };
 
 struct IngestResult {

@@ -101,6 +101,7 @@ std::optional<proto::TitleInfo> TitleEncoder::EncodeOrThrow(PlannedTitle& title,
   encoded.files = title.files;
   encoded.source_bytes = title.source_bytes;
   encoded.master_sha256s = wait_for_digests();
+  encoded.check_sources = title.check_sources;
   encoded.warnings = title.warnings;
   std::ranges::copy(master.warnings, std::back_inserter(encoded.warnings));
   title = std::move(encoded);

@@ -6,6 +6,7 @@
 
 #include "base/exceptions.h"
 #include "ingest/backup/title_backup.h"
+#include "ingest/planner/source_check.h"
 #include "media/tracks/track_splitter.h"
 #include "protocol/title_identity.h"
 #include "protocol/title_name.h"
@@ -137,12 +138,14 @@ IngestRequest PlannedTitle::MakeRequest() const {
           .stays_interleaved = stays_interleaved,
           .stored_tracks = stored_tracks,
           .master_sha256s = master_sha256s,
-          .identity = identity};
+          .identity = identity,
+          .check_sources = check_sources};
 }
 
 PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name,
                        TitleLayout layout) {
   PlannedTitle title{.name = sources.front().title_name, .sources = {sources.begin(), sources.end()}};
+  title.check_sources = MakeSourceCheck(sources);
   const auto loader = std::make_shared<TimelineLoader>(sources);
   for (const IngestSource& source : sources) {
     title.files.push_back(source.path);

@@ -17,13 +17,14 @@ struct PlannedTitle {
   std::string name;
   std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
   std::vector<IngestSource> sources;
-  // These six are as in IngestRequest.
+  // These seven are as in IngestRequest.
   std::vector<UnitSourceFactory> renditions;
   std::vector<TrackSplitterFactory> splitters;
   std::function<bool()> stays_interleaved;
   std::optional<StoredTracks> stored_tracks;
   std::vector<std::string> master_sha256s;
   std::optional<proto::TitleIdentity> identity;
+  std::function<Result<>()> check_sources;
   // For each rendition; null for one from a backup. Once one of these or a factory has been called, they hold the
   // title's segment lists until all are destroyed.
   std::vector<std::function<Result<MediaInput>()>> inputs;

@@ -4,7 +4,10 @@
 
 #include <future>
 #include <list>
+#include <map>
+#include <ranges>
 
+#include "base/checksum.h"
 #include "base/exceptions.h"
 
 namespace stripecast {
@@ -28,6 +31,8 @@ struct FetchedRange {
   std::string bytes;
 };
 
+constexpr const char* kChangedFileMessage = "the file has changed on the server while it was read; repeat the command";
+
 // Fails with `expected_version` unless the file has it.
 FetchedRange FetchRange(TransferClient& client, const std::string& url, uint64_t offset, uint64_t length,
                         const FileVersion* expected_version) {
@@ -43,7 +48,7 @@ FetchedRange FetchRange(TransferClient& client, const std::string& url, uint64_t
   const std::string content_range = response.GetHeader("content-range");
   const bool has_size = absl::SimpleAtoi(content_range.substr(content_range.find('/') + 1), &version.size);
   if (expected_version != nullptr && (is_empty || (has_size && version != *expected_version)))
-    ThrowError("the file has changed on the server while it was read; repeat the command");
+    ThrowError("{}", kChangedFileMessage);
   if (is_empty) return {};
   if (!has_size || !content_range.starts_with(fmt::format("bytes {}/", range)) || response.body.size() != length)
     ThrowError("the server answers a request for the bytes {} with \"{}\"", range, content_range);
@@ -82,6 +87,22 @@ class RemoteFile final : public VirtualFile {
     return {};
   }
 
+  // Without an ETag or a Last-Modified header, only a second reading shows a change that has kept the size.
+  Result<> CheckReads() override {
+    std::list<Block> cached_blocks;
+    std::vector<uint64_t> indexes;
+    if (const std::lock_guard lock(mutex_); version_.validator.empty()) {
+      cached_blocks = std::exchange(blocks_, {});
+      std::ranges::copy(std::views::keys(block_checksums_), std::back_inserter(indexes));
+    }
+    cached_blocks.clear();
+    for (const uint64_t index : indexes) {
+      std::array<uint8_t, 1> first_byte{};
+      if (Result<> read = ReadInto(index * kBlockSize, first_byte); !read) return read;
+    }
+    return GetStatus();
+  }
+
  private:
   using BlockBytes = std::shared_future<Result<std::string>>;
 
@@ -116,12 +137,20 @@ class RemoteFile final : public VirtualFile {
       blocks_.splice(blocks_.end(), blocks_, cached);
       return *cached;
     }
-    const auto fetch_block = [this, offset = index * kBlockSize] {
-      return CatchError(
-          [&] { return FetchRange(*client_, url_, offset, std::min(kBlockSize, size() - offset), &version_).bytes; });
-    };
+    const auto fetch_block = [this, index] { return CatchError([&] { return FetchBlock(index); }); };
     blocks_.push_back({index, std::async(std::launch::async, fetch_block)});
     return blocks_.back();
+  }
+
+  // Throws if the block differs from an earlier response for it.
+  std::string FetchBlock(uint64_t index) {
+    const uint64_t offset = index * kBlockSize;
+    std::string bytes = FetchRange(*client_, url_, offset, std::min(kBlockSize, size() - offset), &version_).bytes;
+    if (!version_.validator.empty()) return bytes;
+    const uint64_t checksum = ComputeChecksum(AsBytes(bytes));
+    const std::lock_guard lock(mutex_);
+    if (block_checksums_.emplace(index, checksum).first->second != checksum) ThrowError("{}", kChangedFileMessage);
+    return bytes;
   }
 
   const std::shared_ptr<TransferClient> client_;
@@ -129,7 +158,8 @@ class RemoteFile final : public VirtualFile {
   FileVersion version_;
   mutable std::mutex mutex_;
   Result<> status_;
-  std::list<Block> blocks_;  // From the least recently used. Their requests use the members above.
+  std::map<uint64_t, uint64_t> block_checksums_;  // By index, if the file has no validator.
+  std::list<Block> blocks_;                       // From the least recently used. Their requests use the members above.
 };
 
 }  // namespace

@@ -108,7 +108,12 @@ class SourceContent : public IngestContent {
   }
 
   Task<proto::PublishIngestRequest> UploadReplicas(IngestAttempt& attempt) override {
-    return stores_tracks_ ? UploadTracks(attempt) : UploadRenditions(attempt);
+    const auto upload = stores_tracks_ ? UploadTracks(attempt) : UploadRenditions(attempt);
+    auto publish_request = co_await upload;
+    if (!publish_request || !request_.check_sources) co_return publish_request;
+    const Result<> checked = co_await ComputeOnWorker(context_.loop, request_.check_sources);
+    if (!checked) co_return ForwardError(checked);
+    co_return publish_request;
   }
 
  private:

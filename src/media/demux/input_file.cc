@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/sha256.h"
+#include "media/demux/local_file_version.h"
 
 namespace stripecast {
 namespace {
@@ -16,18 +17,27 @@ namespace {
 std::mutex virtual_file_mutex;
 std::map<std::string, std::weak_ptr<VirtualFile>> virtual_files;  // By path.
 
-Result<uint64_t> MeasureFile(const std::filesystem::path& path) {
+// The version of a virtual file has only its size.
+Result<LocalFileVersion> ReadFileVersion(const std::string& path) {
+  struct stat status{};
   if (const auto file = FindVirtualFile(path)) {
-    const Result<> status = file->GetStatus();
-    return status ? Result<uint64_t>(file->size()) : ForwardError(status);
-  }
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error) && !error) {
+    if (const Result<> opened = file->GetStatus(); !opened) return ForwardError(opened);
+    status.st_size = static_cast<off_t>(file->size());
+  } else if (stat(path.c_str(), &status) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", std::strerror(errno));
+  } else if (!S_ISREG(status.st_mode)) {
     return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");
   }
-  const uint64_t file_size = std::filesystem::file_size(path, error);
-  if (error) return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", error.message());
-  return file_size;
+  return LocalFileVersion(status);
+}
+
+Result<uint64_t> MeasureRangeInFile(const FileRange& range, uint64_t file_size) {
+  if (range.offset > file_size || range.size > file_size - range.offset) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} is truncated: it has {} bytes, but a segment of {} bytes starts at byte {}", range.path,
+                     file_size, range.size.value_or(0), range.offset);
+  }
+  return range.size.value_or(file_size - range.offset);
 }
 
 }  // namespace
@@ -56,7 +66,8 @@ struct InputFile::State {
     return open_file;
   }
 
-  Result<> ReadFile(const std::string& path, uint64_t offset, MutableByteSpan destination) {
+  Result<> ReadFile(const std::string& path, const LocalFileVersion& version, uint64_t offset,
+                    MutableByteSpan destination) {
     const auto file = OpenFile(path);
     if (!file) return ForwardError(file);
     while (!destination.empty()) {
@@ -69,6 +80,11 @@ struct InputFile::State {
       offset += count;
       destination = destination.subspan(count);
     }
+    // A write sets the file's time before it changes the content, so this order misses none that the read has seen.
+    struct stat status{};
+    if (fstat(fileno(file->get()), &status) != 0)
+      return MakeError(ErrorCode::kInvalidArgument, "{}", std::strerror(errno));
+    if (LocalFileVersion(status) != version) return MakeChangedFileError();
     return {};
   }
 
@@ -76,6 +92,7 @@ struct InputFile::State {
     uint64_t end_offset = 0;  // In the concatenation.
     const FileRange* range = nullptr;
     std::shared_ptr<VirtualFile> virtual_file;  // Null for a regular file.
+    LocalFileVersion version;
   };
 
   std::vector<SharedRanges> lists;
@@ -87,15 +104,8 @@ struct InputFile::State {
 };
 
 Result<uint64_t> MeasureRange(const FileRange& range) {
-  const Result<uint64_t> measured = MeasureFile(range.path);
-  if (!measured) return measured;
-  const uint64_t file_size = *measured;
-  if (range.offset > file_size || range.size > file_size - range.offset) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{} is truncated: it has {} bytes, but a segment of {} bytes starts at byte {}", range.path,
-                     file_size, range.size.value_or(0), range.offset);
-  }
-  return range.size.value_or(file_size - range.offset);
+  const Result<LocalFileVersion> version = ReadFileVersion(range.path);
+  return version ? MeasureRangeInFile(range, version->size) : ForwardError(version);
 }
 
 Result<InputFile> InputFile::Concatenate(std::span<const SharedRanges> lists) {
@@ -104,9 +114,10 @@ Result<InputFile> InputFile::Concatenate(std::span<const SharedRanges> lists) {
   input.state_->lists.assign(lists.begin(), lists.end());
   for (const SharedRanges& list : lists) {
     for (const FileRange& range : *list) {
-      const Result<uint64_t> size = MeasureRange(range);
+      const Result<LocalFileVersion> version = ReadFileVersion(range.path);
+      const Result<uint64_t> size = version ? MeasureRangeInFile(range, version->size) : ForwardError(version);
       if (!size) return ForwardError(size);
-      input.state_->ranges.push_back({input.size_ += *size, &range, FindVirtualFile(range.path)});
+      input.state_->ranges.push_back({input.size_ += *size, &range, FindVirtualFile(range.path), *version});
       if (input.state_->ranges.back().virtual_file) continue;
       if (const auto opened = input.state_->OpenFile(range.path); !opened) return ForwardError(opened);
     }
@@ -153,9 +164,9 @@ Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const
     const uint64_t range_position = position - (located == state_->ranges.begin() ? 0 : located[-1].end_offset);
     const uint64_t count = std::min(destination.size(), located->end_offset - position);
     const uint64_t file_offset = located->range->offset + range_position;
-    const Result<> read = located->virtual_file
-                              ? located->virtual_file->ReadInto(file_offset, destination.first(count))
-                              : state_->ReadFile(located->range->path, file_offset, destination.first(count));
+    const Result<> read = located->virtual_file ? located->virtual_file->ReadInto(file_offset, destination.first(count))
+                                                : state_->ReadFile(located->range->path, located->version, file_offset,
+                                                                   destination.first(count));
     if (!read)
       return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset,
                        read.error().message);

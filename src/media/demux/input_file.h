@@ -37,6 +37,8 @@ class VirtualFile {
   [[nodiscard]] virtual uint64_t size() const = 0;
   // Fills all of `destination`, which must end inside the file.
   virtual Result<> ReadInto(uint64_t offset, MutableByteSpan destination) = 0;
+  // Fails unless all reads so far have succeeded, and have returned bytes of one version of the file. It may block.
+  virtual Result<> CheckReads() = 0;
 };
 
 // Makes `path` name `file` in each FileRange of this process, for as long as `file` has another owner.
@@ -47,8 +49,8 @@ std::shared_ptr<VirtualFile> FindVirtualFile(const std::string& path);
 // Returns the size of `range`. Fails unless it is inside a regular or virtual file.
 Result<uint64_t> MeasureRange(const FileRange& range);
 
-// A regular file, or the concatenation of ranges of such files, open for reading. Copies share one descriptor.
-// Thread-safe.
+// A regular file, or the concatenation of ranges of such files, open for reading. Copies share one descriptor. A
+// read fails if its file has changed since it was opened. Thread-safe.
 class InputFile {
  public:
   static Result<InputFile> Open(const std::filesystem::path& path) { return OpenRange({path}); }
