@@ -887,6 +887,7 @@ paths:
                 lease_s: {type: integer}
                 stage: {type: string}
                 progress: {type: number}
+                warnings: {type: array, items: {type: string}, description: All that the attempt has had so far.}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -908,6 +909,7 @@ paths:
                 lease_id: {type: integer, minimum: 1}
                 outcome: {type: string, enum: [succeeded, failed, failed_temporarily, stopped]}
                 error: {type: string}
+                warnings: {type: array, items: {type: string}, description: As for a renewal.}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Error"}
@@ -1136,6 +1138,8 @@ components:
         progress: {type: number, description: "Of the stage, from 0 to 1."}
         attempt_count: {type: integer}
         error: {type: string, description: Why the last attempt has failed.}
+        published_version: {type: integer, description: The version of the title that the job has saved or changed; 0 if it has changed nothing.}
+        warnings: {type: array, items: {type: string}, description: "What the ingest has left out or removed; at most 16."}
         webhook_state: {type: string, enum: [none, pending, delivered, failed]}
         webhook_error: {type: string}
         created_unix_s: {type: integer}

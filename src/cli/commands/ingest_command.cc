@@ -12,6 +12,7 @@
 #include "cli/commands/title_encoder.h"
 #include "cli/commands/title_format.h"
 #include "cli/config/config_file.h"
+#include "client/api/catalog_api.h"
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/former_sources.h"
 #include "ingest/planner/ingest_plan.h"
@@ -148,6 +149,7 @@ class IngestCommand {
     CLI::Option* worker = app.add_option("--worker-pid", worker_process_id_)->group("");
     app.add_option("--allowed-host", allowed_hosts_)->allow_extra_args(false)->needs(worker)->group("");
     app.add_option("--publish-query", publish_query_)->needs(worker)->group("");
+    app.add_option("--published-version", published_version_)->needs(worker)->group("");
   }
 
   void Run(CommandContext& context) {
@@ -155,7 +157,7 @@ class IngestCommand {
     if (prctl(PR_SET_PDEATHSIG, SIGTERM) != 0 || getppid() != worker_process_id_) ThrowError("the worker has ended");
     ProgressBar::EnableEvents();
     try {
-      SaveTitles(context, allowed_hosts_);
+      published_version_ == 0 ? SaveTitles(context, allowed_hosts_) : CompletePublishedTitle(context);
     } catch (const InterruptedError&) {
       throw;
     } catch (const std::exception& error) {
@@ -180,6 +182,8 @@ class IngestCommand {
     }
     for (const auto& [path, reason] : plan_.skipped_files) {
       PrintDiagnostic(fmt::format("stripecast: skipping {}: {}", QuoteText(path.string()), reason));
+      if (worker_process_id_ != 0 && !plan_.titles.empty())
+        plan_.titles.front().warnings.push_back(fmt::format("{} is left out: {}", path.string(), reason));
     }
     for (const PlannedTitle& title : plan_.titles) total_bytes_ += title.source_bytes;
     results_.resize(plan_.titles.size());
@@ -208,11 +212,38 @@ class IngestCommand {
       if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
       auto finished = finished_.extract(finished_.begin());
       Result<IngestResult>& result = finished.mapped();
-      if (result) result = CompleteTitle(session, *client, plan_.titles[finished.key()], std::move(*result));
+      if (const PlannedTitle& title = plan_.titles[finished.key()]; result) {
+        result->warnings.insert(result->warnings.begin(), title.warnings.begin(), title.warnings.end());
+        ReportWarningsToWorker(result->warnings);
+        result = CompleteTitle(session, *client, title, std::move(*result));
+      }
       ReportResult(finished.key(), result);
     }
     context.PrintResult(results_, "");
     if (failure_count_ > 0) ThrowError("{} of {} titles were not saved", failure_count_, plan_.titles.size());
+  }
+
+  // An earlier attempt of the job has published the video. Saving it again would undo what has happened to the title
+  // since, so this only waits until the nodes have stored the publication, and adds the thumbnails.
+  void CompletePublishedTitle(CommandContext& context) {
+    has_failed_temporarily_ = true;  // No source is read, so only the cluster or FFmpeg can fail.
+    ClientSession& session = context.OpenSession(Role::kIngest);
+    CatalogApi catalog(session.GetHeadends());
+    const auto title = session.AwaitResult<Result<proto::TitleInfo>>(
+        [&](auto done) { catalog.ConfirmTitle(title_option_->results().front(), std::move(done)); });
+    if (!title && title.error().code != ErrorCode::kNotFound) ThrowError("{}", title.error().message);
+    if (!title || title->version() != published_version_)
+      return ReportWarningsToWorker({"the title has been deleted or replaced since the job published it"});
+    const auto client =
+        TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken(), publish_query_);
+    ReportWarningsToWorker(GetValueOrThrow(CompleteTitle(session, *client, {}, {.title = *title})).warnings);
+  }
+
+  // Each report replaces the previous one.
+  void ReportWarningsToWorker(std::vector<std::string> warnings) const {
+    constexpr size_t kMaxCount = 100;  // The worker sends them in one request.
+    warnings.resize(std::min(warnings.size(), kMaxCount));
+    if (worker_process_id_ != 0) PrintLine(SerializeJson({{"warnings", warnings}}));
   }
 
   void StartTitle(EventLoop& loop, TitleClient& client, std::optional<TitleEncoder>& encoder, size_t index) {
@@ -312,18 +343,20 @@ class IngestCommand {
       using enum ErrorCode;
       has_failed_temporarily_ |=
           std::set{kUnavailable, kTimeout, kResourceExhausted, kFailedPrecondition}.contains(result.error().code);
+      // A job lists its sources, and keeps only the start of its error.
+      if (worker_process_id_ != 0 && files.size() > 1) ThrowError("{}", result.error().message);
       if (plan_.titles.size() == 1) ThrowError("{}: {}", fmt::join(files, ", "), result.error().message);
       ++failure_count_;
       results_[index] = {
           {"name", title.name}, {"files", files}, {"result", "failed"}, {"error", result.error().message}};
       return print_diagnostic(result.error().message);
     }
-    std::vector<std::string> warnings = title.warnings;
-    std::ranges::copy(result->warnings, std::back_inserter(warnings));
+    std::vector<std::string>& warnings = result->warnings;
     // The demuxer does not know that the chapters are added afterwards.
     if (FindAuxiliaryTrack(result->title, proto::TrackInfo::CHAPTERS))
       std::erase_if(warnings, [](const std::string& text) { return text.contains("the chapter list is left out"); });
     for (const std::string& warning : warnings) print_diagnostic("warning: " + warning);
+    ReportWarningsToWorker(warnings);
     Json& entry = results_[index] = ConvertTitleToJson(result->title);
     entry.update(
         {{"files", files}, {"warnings", warnings}, {"result", result->was_already_saved ? "already_saved" : "saved"}});
@@ -346,6 +379,7 @@ class IngestCommand {
   pid_t worker_process_id_ = 0;
   std::vector<std::string> allowed_hosts_;
   std::string publish_query_;
+  uint64_t published_version_ = 0;
 
   IngestPlan plan_;
   std::map<size_t, Result<IngestResult>> finished_;  // By index in plan_.titles; not yet reported.

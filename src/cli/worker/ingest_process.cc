@@ -15,13 +15,15 @@ namespace {
 // Shorter than the 10 s after which `cluster down` kills the worker.
 constexpr Duration kStopTimeout = 4s;
 
-std::vector<std::string> MakeArguments(const WorkerConfig& config, const Json& request, const std::string& job_id,
+std::vector<std::string> MakeArguments(const WorkerConfig& config, const Json& job, const Json& request,
                                        uint64_t lease_id) {
   std::vector<std::string> arguments = {"/proc/self/exe", "--tls=" + config.client.tls.mode};
   for (const std::string& url : config.client.headends) arguments.push_back("--headend=" + url);
   if (!config.client.tls.ca_file.empty()) arguments.push_back("--ca-file=" + config.client.tls.ca_file);
   arguments.insert(arguments.end(), {"ingest", fmt::format("--worker-pid={}", getpid()),
-                                     fmt::format("--publish-query=?job_id={}&lease_id={}", job_id, lease_id),
+                                     fmt::format("--publish-query=?job_id={}&lease_id={}",
+                                                 job.at("job_id").get<std::string>(), lease_id),
+                                     "--published-version=" + job.at("published_version").dump(),
                                      "--title=" + request.at("title").get<std::string>()});
   for (const std::string& host : config.allowed_hosts) arguments.push_back("--allowed-host=" + host);
   for (const std::string flag : {"encode", "thumbnails", "replace"}) {
@@ -50,8 +52,8 @@ IngestProcess::TemporaryDirectory::~TemporaryDirectory() {
   std::filesystem::remove_all(path, ignored);
 }
 
-IngestProcess::IngestProcess(const WorkerConfig& config, const Json& request, const std::string& token,
-                             const std::string& job_id, uint64_t lease_id) {
+IngestProcess::IngestProcess(const WorkerConfig& config, const Json& job, const Json& request, const std::string& token,
+                             uint64_t lease_id) {
   const std::string events_path = directory_.path + "/events";
   const FileDescriptor output(events_path, O_WRONLY | O_CREAT, kSecretFileMode);
   events_.open(events_path);
@@ -64,7 +66,7 @@ IngestProcess::IngestProcess(const WorkerConfig& config, const Json& request, co
                                                         {"AWS_SECRET_ACCESS_KEY", config.s3.secret_access_key},
                                                         {"AWS_SESSION_TOKEN", config.s3.session_token},
                                                         {"AWS_CA_BUNDLE", config.s3.ca_file}};
-  child_.emplace(MakeArguments(config, request, job_id, lease_id), variables, output.get());
+  child_.emplace(MakeArguments(config, job, request, lease_id), variables, output.get());
 }
 
 std::optional<AttemptResult> IngestProcess::PollResult() {
@@ -100,6 +102,7 @@ void IngestProcess::ReadEvents() {
     if (!event.is_object()) continue;
     stage_ = event.value("stage", stage_);
     progress_ = event.value("progress", progress_);
+    warnings_ = event.value("warnings", warnings_);
     if (event.contains("error"))
       reported_failure_ = AttemptResult::MakeFailure(event.value("error", ""), event.value("is_temporary", false));
   }

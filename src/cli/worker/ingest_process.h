@@ -13,8 +13,8 @@ namespace stripecast {
 // gets SIGTERM when the worker dies.
 class IngestProcess {
  public:
-  // `request` is that of POST /v1/job-leases. The child has no credential of the cluster but `token`.
-  IngestProcess(const WorkerConfig& config, const Json& request, const std::string& token, const std::string& job_id,
+  // `job` and `request` are those of POST /v1/job-leases. The child has no credential of the cluster but `token`.
+  IngestProcess(const WorkerConfig& config, const Json& job, const Json& request, const std::string& token,
                 uint64_t lease_id);
 
   // Reads the child's progress. Returns nullopt while it runs.
@@ -24,6 +24,8 @@ class IngestProcess {
 
   [[nodiscard]] const std::string& stage() const { return stage_; }
   [[nodiscard]] double progress() const { return progress_; }
+  // Null until the child has saved or found the title.
+  [[nodiscard]] const Json& warnings() const { return warnings_; }
 
  private:
   // The child's TMPDIR, which is removed also if the child is killed.
@@ -44,6 +46,7 @@ class IngestProcess {
   std::string partial_line_;
   std::string stage_ = "reading";
   double progress_ = 0;
+  Json warnings_;
   std::optional<AttemptResult> reported_failure_;
   std::optional<AttemptResult> result_;
 };

@@ -44,7 +44,8 @@ class Worker {
     job_id_ = job.at("job_id");
     result_ = AttemptResult::MakeStop();
     try {
-      result_ = is_ingest ? RunIngest(request) : SendWebhook(config_, request.at("webhook_url"), SerializeJson(job));
+      result_ =
+          is_ingest ? RunIngest(job, request) : SendWebhook(config_, request.at("webhook_url"), SerializeJson(job));
     } catch (const InterruptedError&) {
       throw;
     } catch (const std::system_error& error) {
@@ -52,17 +53,17 @@ class Worker {
     } catch (const std::exception& error) {
       result_ = AttemptResult::MakeFailure(error.what(), /*is_temporary=*/false);
     }
-    ingest_.reset();
     spdlog::info("job {}: the {} has {}", job_id_, is_ingest ? "ingest" : "webhook", result_.outcome);
     while (!ReleaseLease()) session_.Sleep(kPollInterval);
+    ingest_.reset();
     job_id_.clear();
     lease_id_ = 0;
   }
 
   // The ingest continues while no head-end answers: its lease can be renewed until another worker claims the job.
-  AttemptResult RunIngest(const Json& request) {
+  AttemptResult RunIngest(const Json& claimed_job, const Json& request) {
     if (const std::string url = request.at("webhook_url"); !url.empty()) CheckWebhook(config_, url);
-    IngestProcess& ingest = ingest_.emplace(config_, request, session_.GetToken(), job_id_, lease_id_);
+    IngestProcess& ingest = ingest_.emplace(config_, claimed_job, request, session_.GetToken(), lease_id_);
     while (true) {
       if (std::optional<AttemptResult> result = ingest.PollResult()) return *result;
       const Result<Json> job =
@@ -83,6 +84,7 @@ class Worker {
   Result<Json> CallLeaseApi(std::string target, Json body) {
     session_.ReloadToken();
     body["lease_id"] = lease_id_;
+    if (ingest_) body["warnings"] = ingest_->warnings();
     Result<Json> response = session_.TryCallApi(
         {.method = "POST", .target = std::move(target), .body = std::move(body), .timeout = kCallTimeout});
     const std::string error = response ? "" : response.error().message;

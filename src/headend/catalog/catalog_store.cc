@@ -81,6 +81,11 @@ Result<> CatalogStore::AddEditToBatch(const std::string& name, const TitleEdit& 
   Draft draft{*previous};
   if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title, state_.stamp().epoch())) return edited;
   for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
+  if (draft.mutation) {
+    batch_.byte_count += draft.mutation->value.value_or("").size();
+    ++batch_.mutation_count;
+    batch_.other_mutations[draft.mutation->key] = *draft.mutation;
+  }
   batch_.byte_count += draft.title.ByteSizeLong();
   if (!batch_.titles.contains(name)) batch_.mutation_count += previous == &new_title ? 1 : 2;
   batch_.titles[name] = std::move(draft.title);
@@ -303,7 +308,7 @@ Mutation CatalogStore::MakeStateMutation(proto::CatalogState& state, uint64_t se
 void CatalogStore::CommitBatch() {
   batch_.state = state_;
   while (!queued_updates_.empty() && batch_.updates.size() < kMaxRecordMutationCount &&
-         batch_.mutation_count + 2 <= kMaxRecordMutationCount &&
+         batch_.mutation_count + 3 <= kMaxRecordMutationCount &&
          batch_.conditions.size() < kMaxTransactionOperations / 2 && batch_.byte_count < kMaxTransactionBytes / 2) {
     Update& update = batch_.updates.emplace_back(std::move(queued_updates_.front()));
     queued_updates_.pop_front();
@@ -312,6 +317,7 @@ void CatalogStore::CommitBatch() {
 
   Transaction transaction{{MakeStateCondition(state_value_)}};
   for (const auto& [key, condition] : batch_.conditions) transaction.conditions.push_back(condition);
+  for (const auto& [key, mutation] : batch_.other_mutations) transaction.mutations.push_back(mutation);
   uint64_t sequence = state_.sequence();
   for (const auto& [name, title] : batch_.titles) {
     if (const auto entry = index_.entries().find(name); entry != index_.entries().end()) {

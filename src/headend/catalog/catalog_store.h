@@ -25,6 +25,7 @@ class CatalogStore final : public CatalogView {
   struct Draft {
     proto::TitleRecord title;
     std::vector<Condition> conditions;
+    std::optional<Mutation> mutation;  // Of a key outside the catalog. It is committed only with a change of `title`.
   };
   struct StateDraft {
     proto::CatalogState state;
@@ -113,6 +114,7 @@ class CatalogStore final : public CatalogView {
     std::vector<Update> updates;
     std::map<std::string, proto::TitleRecord> titles;
     std::map<std::string, Condition> conditions;
+    std::map<std::string, Mutation> other_mutations;
     proto::CatalogState state;
     size_t byte_count = 0;
     size_t mutation_count = 0;

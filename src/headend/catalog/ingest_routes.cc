@@ -14,6 +14,7 @@
 #include "headend/jobs/job_store.h"
 #include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
+#include "protocol/auxiliary_kinds.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
 #include "protocol/proto_json.h"
@@ -130,24 +131,33 @@ Task<> IngestRoutes::PublishForJob(ApiCall call) {
     call.Fail(MakeError(ErrorCode::kInvalidArgument, R"(the parameters must be a "job_id" and an integer "lease_id")"));
     co_return {};
   }
-  const auto get_unix_s = [this] { return context_.loop.GetWallTime().time_since_epoch() / 1s; };
-  const JobStore::JobEdit authorize = [&](Job& job) { return AuthorizePublication(job, lease_id, get_unix_s()); };
   JobStore jobs(context_.headend.store);
   const std::string job_id = call.GetParameter("job_id");
-  const auto job = co_await jobs.UpdateJob(job_id, authorize, get_unix_s());
-  if (!job) {
-    const ErrorCode code = job.error().code == ErrorCode::kNotFound ? ErrorCode::kPermissionDenied : job.error().code;
-    call.Fail(MakeError(code, "cannot publish: {}", job.error().message));
+  const auto stored = co_await jobs.ReadJob(job_id, context_.loop.GetWallTime().time_since_epoch() / 1s);
+  if (const Result<> authorized = stored ? AuthorizePublication(stored->job, lease_id) : ForwardError(stored);
+      !authorized) {
+    const Error& error = authorized.error();
+    const ErrorCode code = error.code == ErrorCode::kNotFound ? ErrorCode::kPermissionDenied : error.code;
+    call.Fail(MakeError(code, "cannot publish: {}", error.message));
     co_return {};
   }
-  // The edit runs again if the catalog changes before its commit, so it cannot follow a change after the lease's end.
-  const Handler publish = [this, get_unix_s, end_unix_s = job->claimable_unix_s](const ApiCall& request,
-                                                                                 Draft& draft) -> Result<Json> {
-    // A worker releases its lease early only after the exit of its ingest.
-    if (const auto awaited = CheckClientWaits(request); !awaited) return ForwardError(awaited);
-    if (get_unix_s() >= end_unix_s)
-      return MakeError(ErrorCode::kUnavailable, "the job's lease may have ended during the publication; retry");
-    return HandlePublish(request, draft);
+  // The catalog's transaction also records the publication in the job, and fails if the job has changed since it was
+  // read. The edit runs again after any failed condition, and cannot tell a change of the job from one of the catalog,
+  // so it gives up after a few runs. The client then repeats the call, which reads the job again.
+  const Handler publish = [this, stored = *stored, run_count = std::make_shared<int>()](const ApiCall& request,
+                                                                                        Draft& draft) -> Result<Json> {
+    constexpr int kMaxRunCount = 4;
+    if (++*run_count > kMaxRunCount)
+      return MakeError(ErrorCode::kUnavailable, "the job or the catalog has changed during the publication; retry");
+    Result<Json> response = HandlePublish(request, draft);
+    const proto::TitleInfo* version = FindCurrentVersion(draft.title);
+    if (!response || version == nullptr) return response;
+    Job job = stored.job;
+    RecordPublication(job, version->version(), FindAuxiliaryTrack(*version, proto::TrackInfo::IFRAMES).has_value());
+    const Transaction replacement = JobStore::MakeReplacement(stored, job);
+    draft.conditions.push_back(replacement.conditions.front());
+    draft.mutation = replacement.mutations.front();
+    return response;
   };
   EditTitle(call, publish, /*changes_version=*/true);
   co_return {};

@@ -53,6 +53,11 @@ struct Job {
   double progress = 0;  // Of the stage, from 0 to 1.
   uint32_t attempt_count = 0;
   std::string error;  // Of the last failed attempt.
+  // These three are written in the catalog's transaction, so the job cannot disagree with the catalog.
+  uint64_t published_version = 0;     // Of the title; 0 while the job has changed nothing.
+  uint32_t published_attempt = 0;     // The attempt_count at the first publication.
+  bool has_published_all = false;     // Also the thumbnails, if the request has them.
+  std::vector<std::string> warnings;  // What the ingest has left out or removed.
   WebhookState webhook_state = WebhookState::kNone;
   uint32_t webhook_attempt_count = 0;
   std::string webhook_error;
@@ -66,7 +71,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRequest, title, sources, enco
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Job, job_id, request, sequence_number, created_unix_s, ended_unix_s,
                                                 state, is_cancel_requested, stage, progress, attempt_count, error,
                                                 webhook_state, webhook_attempt_count, webhook_error, lease_id,
-                                                claimable_unix_s)
+                                                claimable_unix_s, published_version, published_attempt,
+                                                has_published_all, warnings)
 // NOLINTEND
 
 // Parses and validates the body of POST /v1/jobs.
@@ -84,12 +90,18 @@ std::optional<size_t> ChooseJob(std::span<const Job> jobs, uint64_t lease_id, in
 // Starts an attempt at the task of a job that ChooseJob has returned. If another worker's lease has expired, it only
 // records that failure.
 void ClaimJob(Job& job, uint64_t lease_id, uint32_t lease_s, int64_t now_unix_s);
-// Extends the lease, so that no other attempt starts while its holder publishes. Fails with kPermissionDenied if the
-// job is cancelled or has another lease.
-Result<> AuthorizePublication(Job& job, uint64_t lease_id, int64_t now_unix_s);
-// Ends the attempt of the worker that has the lease. kStopped does not count as an attempt.
+// Fails with kPermissionDenied if the job is cancelled or has another lease.
+Result<> AuthorizePublication(const Job& job, uint64_t lease_id);
+// Records that the running attempt publishes `version`. Later attempts then only complete that version, so they undo no
+// later change of the title.
+void RecordPublication(Job& job, uint64_t version, bool has_thumbnails);
+// Records the warnings that the running attempt has had so far.
+void RecordWarnings(Job& job, std::span<const std::string> warnings);
+// Ends the attempt of the worker that has the lease. kStopped does not count as an attempt, and one that publishes
+// and then fails temporarily is never the last.
 void EndAttempt(Job& job, AttemptOutcome outcome, const std::string& error, int64_t now_unix_s);
-// A running job ends when its worker has stopped the ingest, or its lease has expired.
+// A running job ends when its worker has stopped the ingest, or its lease has expired. A job that has published all
+// can no longer be cancelled.
 void CancelJob(Job& job, int64_t now_unix_s);
 
 }  // namespace stripecast

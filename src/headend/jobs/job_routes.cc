@@ -46,9 +46,10 @@ JobRoutes::JobRoutes(HeadendContext context) : loop_(context.runtime.loop), stor
   add_route("GET", "/v1/jobs/{job_id}", &JobRoutes::GetJob);
   add_route("POST", "/v1/jobs/{job_id}/cancel", &JobRoutes::RequestCancellation);
   add_route("POST", {"/v1/job-leases", {"lease_id", "lease_s"}}, &JobRoutes::ClaimLease);
-  add_route("POST", {"/v1/job-leases/{job_id}/renew", {"lease_id", "lease_s", "stage", "progress"}},
+  add_route("POST", {"/v1/job-leases/{job_id}/renew", {"lease_id", "lease_s", "stage", "progress", "warnings"}},
             &JobRoutes::RenewLease);
-  add_route("POST", {"/v1/job-leases/{job_id}/release", {"lease_id", "outcome", "error"}}, &JobRoutes::ReleaseLease);
+  add_route("POST", {"/v1/job-leases/{job_id}/release", {"lease_id", "outcome", "error", "warnings"}},
+            &JobRoutes::ReleaseLease);
 }
 
 Task<> JobRoutes::DrainCreations() {
@@ -98,6 +99,8 @@ Task<Json> JobRoutes::ClaimLease(ApiCall call) {
   if (!lease_id) co_return ForwardError(lease_id);
   const auto lease_s = call.GetField<uint16_t>("lease_s");
   if (!lease_s) co_return ForwardError(lease_s);
+  // A poll that has waited for a paused head-end would lease the job to nobody, and cost it an attempt.
+  if (call.IsAborted()) co_return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
   const auto job = co_await store_.ClaimNextJob(*lease_id, *lease_s, GetUnixSeconds());
   if (!job) co_return ForwardError(job);
   Json response = Json::object();
@@ -144,9 +147,12 @@ Task<Json> JobRoutes::EditJob(ApiCall call, JobStore::JobEdit edit) {
 Task<Json> JobRoutes::EditLeasedJob(ApiCall call, std::function<void(Job&)> edit) {
   const auto lease_id = GetLeaseId(call);
   if (!lease_id) co_return ForwardError(lease_id);
+  const auto warnings = call.GetField<std::vector<std::string>>("warnings", std::vector<std::string>());
+  if (!warnings) co_return ForwardError(warnings);
   const JobStore::JobEdit edit_if_leased = [&](Job& job) -> Result<> {
     if (job.lease_id != *lease_id)
       return MakeError(ErrorCode::kFailedPrecondition, "the lease {} of job {} has ended", *lease_id, job.job_id);
+    if (call.body().contains("warnings")) RecordWarnings(job, *warnings);
     edit(job);
     return {};
   };

@@ -65,20 +65,33 @@ Task<std::vector<Job>> JobStore::ListJobs(int64_t now_unix_s) {
   co_return std::move(snapshot->jobs);
 }
 
-Task<Job> JobStore::UpdateJob(std::string job_id, JobEdit edit, int64_t now_unix_s) {
+Task<JobStore::StoredJob> JobStore::ReadJob(std::string job_id, int64_t now_unix_s) {
   const std::string active_key = kActivePrefix + job_id;
   const std::string finished_key = kFinishedPrefix + job_id;
+  // A job moves only from the first key to the second, so this order of reads cannot miss it.
+  auto snapshot = co_await ReadJobs(active_key);
+  if (snapshot && snapshot->jobs.empty()) snapshot = co_await ReadJobs(finished_key);
+  if (!snapshot) co_return ForwardError(snapshot);
+  if (snapshot->jobs.empty() || snapshot->jobs[0].job_id != job_id || IsExpired(snapshot->jobs[0], now_unix_s))
+    co_return MakeError(ErrorCode::kNotFound, "job {} does not exist, or has expired", job_id);
+  co_return StoredJob{std::move(snapshot->jobs[0]), snapshot->revisions[0]};
+}
+
+Transaction JobStore::MakeReplacement(const StoredJob& previous, const Job& job) {
+  Transaction transaction;
+  transaction.conditions.push_back({MakeKey(previous.job), previous.revision});
+  transaction.mutations.push_back({.key = MakeKey(job), .value = SerializeJson(job)});
+  if (MakeKey(previous.job) != MakeKey(job)) transaction.mutations.push_back({.key = MakeKey(previous.job)});
+  return transaction;
+}
+
+Task<Job> JobStore::UpdateJob(std::string job_id, JobEdit edit, int64_t now_unix_s) {
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
-    // A job moves only from the first key to the second, so this order of reads cannot miss it.
-    auto snapshot = co_await ReadJobs(active_key);
-    if (snapshot && snapshot->jobs.empty()) snapshot = co_await ReadJobs(finished_key);
-    if (!snapshot) co_return ForwardError(snapshot);
-    if (snapshot->jobs.empty() || snapshot->jobs[0].job_id != job_id || IsExpired(snapshot->jobs[0], now_unix_s))
-      co_return MakeError(ErrorCode::kNotFound, "job {} does not exist, or has expired", job_id);
-    const Job& previous = snapshot->jobs[0];
-    Job job = previous;
+    const auto previous = co_await ReadJob(job_id, now_unix_s);
+    if (!previous) co_return ForwardError(previous);
+    Job job = previous->job;
     if (const Result<> edited = edit(job); !edited) co_return ForwardError(edited);
-    const auto is_committed = co_await ReplaceJob(previous, snapshot->revisions[0], job);
+    const auto is_committed = co_await ReplaceJob(*previous, job);
     if (!is_committed) co_return ForwardError(is_committed);
     if (*is_committed) co_return job;
   }
@@ -91,10 +104,10 @@ Task<std::optional<Job>> JobStore::ClaimNextJob(uint64_t lease_id, uint32_t leas
     if (!snapshot) co_return ForwardError(snapshot);
     const std::optional<size_t> index = ChooseJob(snapshot->jobs, lease_id, now_unix_s);
     if (!index) break;
-    const Job& previous = snapshot->jobs[*index];
-    Job job = previous;
+    const StoredJob previous{snapshot->jobs[*index], snapshot->revisions[*index]};
+    Job job = previous.job;
     ClaimJob(job, lease_id, lease_s, now_unix_s);
-    const auto is_committed = co_await ReplaceJob(previous, snapshot->revisions[*index], job);
+    const auto is_committed = co_await ReplaceJob(previous, job);
     if (!is_committed) co_return ForwardError(is_committed);
     if (*is_committed && job.lease_id == lease_id) co_return std::optional(job);
   }
@@ -124,13 +137,9 @@ Task<JobStore::Snapshot> JobStore::ReadJobs(std::string prefix) {
   co_return snapshot;
 }
 
-Task<bool> JobStore::ReplaceJob(Job previous, Revision revision, Job job) {
-  std::string value = SerializeJson(job);
-  if (value == SerializeJson(previous)) co_return true;
-  Transaction transaction;
-  transaction.conditions.push_back({MakeKey(previous), revision});
-  transaction.mutations.push_back({.key = MakeKey(job), .value = std::move(value)});
-  if (MakeKey(previous) != MakeKey(job)) transaction.mutations.push_back({.key = MakeKey(previous)});
+Task<bool> JobStore::ReplaceJob(StoredJob previous, Job job) {
+  if (SerializeJson(job) == SerializeJson(previous.job)) co_return true;
+  const Transaction transaction = MakeReplacement(previous, job);
   co_return co_await CommitTransaction(transaction);
 }
 

@@ -17,6 +17,11 @@ class JobStore {
   // It may run several times. An error leaves the job unchanged.
   using JobEdit = std::function<Result<>(Job&)>;
 
+  struct StoredJob {
+    Job job;
+    Revision revision = 0;
+  };
+
   explicit JobStore(KeyValueStore& store) : store_(store) {}
 
   // Returns the existing job if `job_id` has the same request. Deletes expired jobs and, at kMaxJobCount, the oldest
@@ -24,6 +29,9 @@ class JobStore {
   Task<Job> AddJob(std::string job_id, JobRequest request, int64_t now_unix_s);
   // Returns the jobs that have not expired, from the oldest.
   Task<std::vector<Job>> ListJobs(int64_t now_unix_s);
+  Task<StoredJob> ReadJob(std::string job_id, int64_t now_unix_s);
+  // Returns the transaction that replaces `previous` with `job`, unless the job has changed since it was read.
+  static Transaction MakeReplacement(const StoredJob& previous, const Job& job);
   // Writes nothing if `edit` changes nothing.
   Task<Job> UpdateJob(std::string job_id, JobEdit edit, int64_t now_unix_s);
   // Returns nullopt if no task is due.
@@ -37,8 +45,8 @@ class JobStore {
   };
 
   Task<Snapshot> ReadJobs(std::string prefix);
-  // Returns false if the job's key does not have `revision` any more.
-  Task<bool> ReplaceJob(Job previous, Revision revision, Job job);
+  // Returns false if the job has changed since `previous` was read.
+  Task<bool> ReplaceJob(StoredJob previous, Job job);
   // Returns false if a condition does not hold.
   Task<bool> CommitTransaction(Transaction transaction);
 

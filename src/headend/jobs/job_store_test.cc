@@ -56,6 +56,14 @@ class JobStoreTest : public testing::Test {
     return EditJob(job_id, [this](Job& job) { CancelJob(job, now); }).value();
   }
 
+  // Returns the job's part of the catalog's transaction.
+  Transaction PreparePublication(const std::string& job_id) {
+    const JobStore::StoredJob stored = GetResult(jobs.ReadJob(job_id, now)).value();
+    Job job = stored.job;
+    RecordPublication(job, /*version=*/7, /*has_thumbnails=*/false);
+    return JobStore::MakeReplacement(stored, job);
+  }
+
   ImmediateStore store;
   JobStore jobs{store};
   int64_t now = 1'800'000'000;
@@ -109,23 +117,57 @@ TEST_F(JobStoreTest, CancellationWaitsForTheWorker) {
 }
 
 TEST_F(JobStoreTest, OnlyTheHolderOfTheLeasePublishesAndNotAfterACancellation) {
-  const auto authorize = [this](uint64_t lease_id) {
-    return GetResult(jobs.UpdateJob("a", [&](Job& job) { return AuthorizePublication(job, lease_id, now); }, now));
-  };
+  const auto authorize = [this](uint64_t lease_id) { return AuthorizePublication(EditJob("a").value(), lease_id); };
   ASSERT_TRUE(AddJob("a", "film"));
   ASSERT_EQ(ClaimNextJob(1), "a");
   now += kLeaseSeconds;
   EXPECT_TRUE(authorize(1));
+  const Transaction late_publication = PreparePublication("a");
   EXPECT_EQ(ClaimNextJob(2), "");
-  EXPECT_EQ(EditJob("a").value().lease_id, 1);
-  now += kLeaseSeconds;
-  EXPECT_EQ(ClaimNextJob(2), "");
+  EXPECT_FALSE(store.database.Commit(late_publication));
   now += 60;
   ASSERT_EQ(ClaimNextJob(2), "a");
   EXPECT_FALSE(authorize(1));
   EXPECT_TRUE(authorize(2));
+  const Transaction cancelled_publication = PreparePublication("a");
   RequestCancellation("a");
   EXPECT_FALSE(authorize(2));
+  EXPECT_FALSE(store.database.Commit(cancelled_publication));
+}
+
+TEST_F(JobStoreTest, PublicationInTheLastAttemptIsCompletedAndNotCancelled) {
+  ASSERT_TRUE(GetResult(jobs.AddJob("a", {.title = "film", .max_attempts = 1}, now)));
+  ASSERT_EQ(ClaimNextJob(1), "a");
+  ASSERT_TRUE(store.database.Commit(PreparePublication("a")));
+  EXPECT_FALSE(RequestCancellation("a").is_cancel_requested);
+  EXPECT_EQ(ReleaseJob("a", AttemptOutcome::kFailedTemporarily).state, JobState::kQueued);
+  now += 60;
+  ASSERT_EQ(ClaimNextJob(2), "a");
+  const Job job = ReleaseJob("a", AttemptOutcome::kFailedTemporarily);
+  EXPECT_EQ(job.state, JobState::kFailed);
+  EXPECT_EQ(job.published_version, 7);
+}
+
+TEST_F(JobStoreTest, JobsForTwoUnicodeFormsOfOneNameRunInOrder) {
+  ASSERT_TRUE(AddJob("a", "caf\u00e9") && AddJob("b", "cafe\u0301"));
+  ASSERT_EQ(ClaimNextJob(1), "a");
+  EXPECT_EQ(ClaimNextJob(2), "");
+  ReleaseJob("a", AttemptOutcome::kSucceeded);
+  EXPECT_EQ(ClaimNextJob(2), "b");
+}
+
+TEST(JobTest, S3CredentialsAreRefusedAndNeverListed) {
+  const auto parse_source = [](const std::string& url) {
+    return ParseJobRequest({{"title", "film"}, {"sources", {url}}});
+  };
+  EXPECT_TRUE(parse_source("s3://bucket/a:b@c.mp4"));
+  for (const std::string url :
+       {"s3://key:secret@bucket/a.mp4", "s3://key:se/cret@bucket/a.mp4", "s3://secret@bucket/a.mp4"}) {
+    EXPECT_FALSE(parse_source(url)) << url;
+    const Json stored = DescribeJob({.request = {.sources = {url}}, .error = "cannot read " + url});
+    EXPECT_EQ(stored["sources"][0], "s3://bucket/a.mp4");
+    EXPECT_EQ(stored["error"], "cannot read s3://bucket/a.mp4");
+  }
 }
 
 TEST_F(JobStoreTest, WebhookRetryWaitsForEarlierIngestsOnly) {
