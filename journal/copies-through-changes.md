@@ -30,6 +30,8 @@ Reading for the same mistake found two more. A move could choose a group with an
 New viewers still get the new version at once. Only the command waits. A request times out after 45 s and a copy can take hours, so a lookup now says `awaits_copies`, and the client polls that. It gives up after 60 s and a further second for each MB of the title.
 
 The wait ends when no further copy can start. A prepared copy used to need a fully healthy group, so with one dead node the old copy there would have been erased and none made. The successor of a replaced version therefore also takes a degraded group.
+The simulator's first 50 seeds failed 9 times, all at the end of the wait. In eight, one group was draining and the third was down, so no copy could start and both old ones were erased; the wait now also lasts while any group is unreadable and the old version has more copies.
+In the ninth, one drain was cancelled 8 ms before another began, and a head-end saw both as draining. The same view had made the planner retire a required copy. That transaction now depends on the drains' fences. A withdrawal is a message to nodes and has no transaction, so it waits until no copy has been possible for 3 s.
 If no group has room for the new copy beside the old one, the old one is still erased first; the alternative is a replacement that can never finish.
 
 ## Acknowledgements

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
+// The view of another owner's group lags, so a drain that was just cancelled or space that was just freed can make it
+// seem that no group takes a copy. A replaced version loses copies only after that has held for this long.
+constexpr Duration kMinNoTargetDuration = 3s;
 constexpr int kMaxMarkersPerRequest = 256;
 // The groups with pending markers share these in each call. A title takes about 8 µs, and all are pending while a node
 // looks dead. A limit for each group alone would then make a slow head-end slower, until it loses its groups.
@@ -34,6 +37,16 @@ bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, Sl
     missing_slots &= ~(group.suspected_slots | group.unreachable_slots);
   }
   return missing_slots == 0;
+}
+
+bool HasFewerCopiesThanPredecessor(const proto::TitleRecord& title) {
+  std::set<GroupIndex> earlier_groups;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (IsRetiring(replica) && replica.version() != title.current_version())
+      earlier_groups.insert(replica.info().group());
+  }
+  return CountCopyGroups(title, [](const TitleCopy& copy) { return copy.GetParts(IsServing).any(); }) <
+         earlier_groups.size();
 }
 
 size_t CountWaitingReplicas(const proto::TitleRecord& title) {
@@ -67,6 +80,21 @@ bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
          detector_.IsConfirmed(context_.store.index().entries().at(title.name()).sequence);
 }
 
+bool MarkerSender::MayGetFurtherCopy(const proto::TitleRecord& title) const {
+  if (!LacksPreparedCopies(title)) return false;
+  const std::pair key(title.title_id(), title.current_version());
+  // A group that is not readable takes no copy now, but may be the only one that can.
+  const auto is_readable = [](const auto& entry) { return entry.second.IsReadable(); };
+  const bool would_lose_copy = HasFewerCopiesThanPredecessor(title);
+  if (context_.AwaitsCopies(title) ||
+      (would_lose_copy && !std::ranges::all_of(context_.cluster.GetGroups(), is_readable))) {
+    no_target_times_.erase(key);
+    return true;
+  }
+  const TimePoint now = context_.loop.Now();
+  return would_lose_copy && now < no_target_times_.try_emplace(key, now).first->second + kMinNoTargetDuration;
+}
+
 Result<> MarkerSender::CheckSuccessor(const proto::TitleRecord& title) const {
   if (!IsWithdrawalPending(title)) return {};
   if (IsTitleDamaged(title, context_.GetIntactPredicate())) {
@@ -75,13 +103,7 @@ Result<> MarkerSender::CheckSuccessor(const proto::TitleRecord& title) const {
                      "the nodes of its group, or abandon that group",
                      title.current_version(), title.name());
   }
-  // Such a group takes no copy now, but may be the only one that can.
-  const auto is_in_unreadable_group = [&](const proto::ReplicaRecord& replica) {
-    const GroupView* group = context_.cluster.FindGroup(replica.info().group());
-    return IsRetiring(replica) && group != nullptr && !group->IsReadable();
-  };
-  if (context_.AwaitsCopies(title) ||
-      (LacksPreparedCopies(title) && std::ranges::any_of(title.replicas(), is_in_unreadable_group))) {
+  if (MayGetFurtherCopy(title)) {
     return MakeError(
         ErrorCode::kUnavailable,
         "version {} of \"{}\" is in the catalog but has fewer than its {} prepared copies, so the previous "
@@ -117,6 +139,10 @@ void MarkerSender::SendPendingMarkers() {
   };
   std::erase_if(deliveries_, [&](const auto& item) { return !has_work(item.first); });
   std::erase_if(next_send_times_, [&](const auto& item) { return item.second <= context_.loop.Now(); });
+  std::erase_if(no_target_times_, [this](const auto& item) {
+    const proto::TitleRecord* title = context_.store.FindById(TitleId{item.first.first});
+    return title == nullptr || !IsWithdrawalPending(*title);
+  });
   has_unconfirmed_title_ = false;
   if (!context_.store.state().is_complete()) return;
   // The groups take turns in recording their receipts.

@@ -58,6 +58,8 @@ class MarkerSender {
   // Fails with kUnavailable while a replaced version must stay, because its successor is not readable and may be
   // abandoned, or has yet to get its prepared copies.
   [[nodiscard]] Result<> CheckSuccessor(const proto::TitleRecord& title) const;
+  // Returns whether the current version lacks a prepared copy that is worth waiting for.
+  [[nodiscard]] bool MayGetFurtherCopy(const proto::TitleRecord& title) const;
   [[nodiscard]] bool IsConfirmed(const proto::TitleRecord& title) const;
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.
@@ -78,6 +80,8 @@ class MarkerSender {
   bool has_unconfirmed_title_ = false;  // In the last scan.
   // For each node that has a request in progress or has failed one: when the next may be sent.
   std::map<uint64_t, TimePoint> next_send_times_;
+  // By title id and version: since when no group has been able to take a prepared copy that it lacks.
+  mutable std::map<std::pair<uint64_t, uint64_t>, TimePoint> no_target_times_;
   Lifetime lifetime_;
 };
 
