@@ -43,6 +43,12 @@ proto::TitleIdentity GetTitleIdentity(const proto::TitleInfo& version) {
   return identity;
 }
 
+void ClearTitleId(proto::TitleIdentity& identity) {
+  identity.clear_title_id();
+  identity.clear_version();
+  identity.clear_first_version();
+}
+
 Result<> RestoreTrackHistory(const proto::TitleIdentity& identity, proto::TitleInfo& version) {
   if (identity.track_revisions().empty()) return {};
   const auto& indexes = identity.track_revisions().rbegin()->tracks();

@@ -49,6 +49,8 @@ class DirectoryStore final : public BackupStore {
     }
   }
 
+  [[nodiscard]] bool IsLocked() const override { return lock_.has_value(); }
+
   ObjectSizes ListObjects(const std::string& directory) override {
     ObjectSizes sizes;
     if (!fs::exists(root_ / directory)) return sizes;

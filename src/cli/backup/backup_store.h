@@ -36,6 +36,8 @@ class BackupStore {
   // Call it before the first write. In a directory, it waits for any other writer to exit, and then removes the partial
   // files of those that were killed.
   virtual void BeginWriting() {}
+  // Returns whether BeginWriting has excluded other writers. A bucket has no lock.
+  [[nodiscard]] virtual bool IsLocked() const { return false; }
   // Returns the objects in `directory`, which need not exist.
   virtual ObjectSizes ListObjects(const std::string& directory) = 0;
   virtual OpenedObject OpenObject(const std::string& key) = 0;

@@ -8,7 +8,8 @@ namespace stripecast {
 struct BackupOptions {
   // Each object that is kept is read, and copied again if it is damaged.
   bool is_verifying = false;
-  // The snapshot omits the previous one's titles that the cluster lacks, although nobody has deleted them there.
+  // The snapshot omits the previous one's titles that the cluster lacks, although nobody has deleted them there. A
+  // damaged previous snapshot is ignored.
   bool drops_missing_titles = false;
 };
 

@@ -8,12 +8,10 @@
 #include "cli/backup/snapshot.h"
 #include "cli/backup/title_settings.h"
 #include "ingest/planner/ingest_plan.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
-
-// A JSON number holds it exactly, and it exceeds the versions of shard maps, which are import ids too.
-uint64_t GenerateImportId(EventLoop& loop) { return (loop.GenerateRandom() >> 12) | (uint64_t{1} << 52); }
 
 using OpenedTitle = std::pair<OpenedObject, IngestRequest>;
 
@@ -23,6 +21,12 @@ OpenedTitle OpenTitle(BackupStore& store, const std::string& key) {
   const PlannedTitle title = PlanTitle({&source, 1}, std::nullopt, TitleLayout::kDefault);
   if (!title.validity) ThrowError("{}: {}", object.path, title.validity.error().message);
   return {std::move(object), title.MakeRequest()};
+}
+
+// The key covers the name, which the cluster may have in another normalization.
+bool HasSavedContent(proto::TitleInfo present, const Snapshot::Title& title) {
+  present.set_name(title.name());
+  return MakeTitleKey(present) == title.object().key();
 }
 
 std::unexpected<Error> MakeConflictError() {
@@ -39,7 +43,8 @@ class LibraryRestore {
     const Snapshot snapshot = SelectSnapshot();
     std::vector<const Snapshot::Title*> titles;
     for (const Snapshot::Title& title : snapshot.titles()) {
-      if (options_.title_name.value_or(title.name()) == title.name()) titles.push_back(&title);
+      if (!options_.title_name || NormalizeTitleName(*options_.title_name) == NormalizeTitleName(title.name()))
+        titles.push_back(&title);
     }
     if (options_.title_name && titles.empty())
       ThrowError("snapshot {} has no title {}", report_.snapshot_number, QuoteText(*options_.title_name));
@@ -54,14 +59,17 @@ class LibraryRestore {
       spdlog::warn("snapshot {} has no revocations, because the backup could not read them", report_.snapshot_number);
     }
     const std::set<std::string> title_names = RestoreTitles(titles);
-    const uint64_t import_id = GenerateImportId(session_.GetRuntime().loop);
+    PositionSet positions;
+    const auto has_title = [&](const PositionSet::Title& title, const proto::StreamRecord& /*record*/) {
+      return title_names.contains(NormalizeTitleName(title.name()));
+    };
     for (const Snapshot::Object& object : snapshot.positions()) {
       TryStep(job_, "the positions", [&] {
         CheckObjectSize(objects_, object);
-        report_.position_count +=
-            RestorePositions(session_, ReadVerifiedObject(*job_.store, object.key()), title_names, import_id);
+        positions.AddBatch(ReadVerifiedObject(*job_.store, object.key()), has_title);
       });
     }
+    TryStep(job_, "the positions", [&] { report_.position_count = positions.RestoreToCluster(session_); });
     return report_;
   }
 
@@ -77,47 +85,65 @@ class LibraryRestore {
     return std::move(*snapshot);
   }
 
-  // Returns the names of the titles that the cluster then has as the snapshot has them.
+  // What the cluster had under the name of a saved title at the start.
+  struct TitleState {
+    PresentTitle present;
+    bool is_intact = false;  // It has the saved content, without damage.
+  };
+
+  std::vector<TitleState> FetchTitleStates(const std::vector<const Snapshot::Title*>& titles) {
+    // A title of an abandoned group is first damaged and then absent, so this order of the listings cannot miss both.
+    const auto damaged_titles = FetchTitles(session_, &CatalogApi::ListDamagedTitles);
+    const auto listed_titles = FetchTitles(session_, &CatalogApi::ListAllTitles);
+    const auto prepared_titles = FetchTitles(session_, &CatalogApi::ListPreparedTitles);
+    const TitleLookup lookup(listed_titles);
+    std::vector<TitleState> states;
+    for (const Snapshot::Title* title : titles) {
+      TitleState& state = states.emplace_back();
+      const proto::TitleInfo* listed = lookup.FindTitle(title->name());
+      if (listed == nullptr) continue;
+      const bool is_damaged = damaged_titles.contains(listed->name());
+      state.present = {.is_intact = !is_damaged, .is_prepared = prepared_titles.contains(listed->name())};
+      state.present.has_other_content = !HasSavedContent(*listed, *title);
+      state.is_intact = !state.present.has_other_content && !is_damaged;
+    }
+    return states;
+  }
+
+  // Returns the normalized names of the titles that the cluster then has as the snapshot has them.
   std::set<std::string> RestoreTitles(const std::vector<const Snapshot::Title*>& titles) {
-    for (const auto& [name, title] : FetchTitles(session_, &CatalogApi::ListAllTitles))
-      saved_keys_[name] = MakeTitleKey(title);
-    damaged_titles_ = FetchTitles(session_, &CatalogApi::ListDamagedTitles);
+    const std::vector<TitleState> states = FetchTitleStates(titles);
     std::vector<uint64_t> sizes;
-    for (const Snapshot::Title* title : titles) sizes.push_back(IsIntact(*title) ? 0 : title->object().size());
+    for (size_t index = 0; index < titles.size(); ++index)
+      sizes.push_back(states[index].is_intact ? 0 : titles[index]->object().size());
     const std::vector<Result<>> results = MoveTitles(job_, sizes, [&](size_t index, ProgressObserver on_progress) {
-      return RestoreTitle(*titles[index], std::move(on_progress));
+      return RestoreTitle(*titles[index], states[index], std::move(on_progress));
     });
     std::set<std::string> names;
     for (size_t index = 0; index < titles.size(); ++index) {
-      if (results[index]) names.insert(titles[index]->name());
+      if (results[index]) names.insert(NormalizeTitleName(titles[index]->name()));
       if (!results[index]) job_.on_failure(QuoteText(titles[index]->name()), results[index].error().message);
     }
     return names;
   }
 
-  [[nodiscard]] bool IsIntact(const Snapshot::Title& title) const {
-    const auto saved = saved_keys_.find(title.name());
-    return saved != saved_keys_.end() && saved->second == title.object().key() &&
-           !damaged_titles_.contains(title.name());
-  }
-
-  Task<> RestoreTitle(const Snapshot::Title& title, ProgressObserver on_progress) {
-    const auto saved = saved_keys_.find(title.name());
-    const bool has_other_content = saved != saved_keys_.end() && saved->second != title.object().key();
+  Task<> RestoreTitle(const Snapshot::Title& title, TitleState state, ProgressObserver on_progress) {
+    const bool has_other_content = state.present.has_other_content;
     if (has_other_content && !options_.is_replacing) co_return MakeConflictError();
-    Result<> result =
-        co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/true, options_.is_replacing);
-    if (result && IsIntact(title)) {
+    Result<> result = co_await RestoreTitleSettings(session_.GetHeadends(), title, state.present,
+                                                    /*precedes_title=*/true, options_.is_replacing);
+    if (result && state.is_intact) {
       ++report_.unchanged_title_count;
     } else if (result) {
-      result = co_await IngestObject(title.object(), has_other_content, std::move(on_progress));
+      result = co_await IngestObject(title, has_other_content, std::move(on_progress));
     }
     if (!result) co_return result;
-    co_return co_await RestoreTitleSettings(session_.GetHeadends(), title, /*precedes_title=*/false,
+    co_return co_await RestoreTitleSettings(session_.GetHeadends(), title, state.present, /*precedes_title=*/false,
                                             options_.is_replacing);
   }
 
-  Task<> IngestObject(const Snapshot::Object& object, bool is_replacing, ProgressObserver on_progress) {
+  Task<> IngestObject(const Snapshot::Title& title, bool is_replacing, ProgressObserver on_progress) {
+    const Snapshot::Object& object = title.object();
     if (const Result<> checked = CatchError([&] { CheckObjectSize(objects_, object); }); !checked) co_return checked;
     const auto opening =
         RunBlocking<OpenedTitle>(session_, [store = job_.store, key = object.key()] { return OpenTitle(*store, key); });
@@ -125,13 +151,14 @@ class LibraryRestore {
     if (!opened) co_return ForwardError(opened);
     IngestRequest& request = opened->second;
     request.replace = is_replacing;
+    if (title.has_identity()) request.identity = title.identity();
     request.on_progress = std::move(on_progress);
     const auto saved = co_await CallAsync<IngestResult>(&TitleClient::IngestTitle, *client_, request);
     if (!saved && saved.error().code == ErrorCode::kInvalidArgument)
       co_return MakeError(ErrorCode::kInvalidArgument, "{}: {}", opened->first.path, saved.error().message);
     if (!saved) co_return ForwardError(saved);
     // Another client has saved the name since the listing.
-    if (saved->was_already_saved && MakeTitleKey(saved->title) != object.key()) co_return MakeConflictError();
+    if (saved->was_already_saved && !HasSavedContent(saved->title, title)) co_return MakeConflictError();
     ++report_.restored_title_count;
     report_.restored_bytes += object.size();
     co_return {};
@@ -143,8 +170,6 @@ class LibraryRestore {
   std::unique_ptr<TitleClient> client_ =
       TitleClient::Create(session_.GetRuntime(), session_.GetHeadends(), session_.GetToken());
   ObjectSizes objects_;
-  std::map<std::string, std::string> saved_keys_;  // MakeTitleKey of the cluster's titles, by name.
-  std::map<std::string, proto::TitleInfo> damaged_titles_;
   RestoreReport report_;
 };
 

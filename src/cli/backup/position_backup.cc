@@ -2,33 +2,60 @@
 
 #include <absl/strings/escaping.h>
 
-#include "headend/accounts/position_backup.pb.h"
+#include <set>
+
+#include "headend/accounts/record_transfer.h"
 #include "headend/accounts/shard_entry.h"
+#include "io/http/http.h"
 
 namespace stripecast {
 namespace {
 
 constexpr const char* kPositionsPath = "/v1/positions";
 constexpr int kBatchRecordCount = 100'000;
-// In Base64, it stays below the limit of a request's body.
-constexpr size_t kMaxRequestBytes = 600 << 10;
-constexpr Duration kPositionCallTimeout = 60s;
+// Base64 adds a third, and the request's last record may exceed it.
+constexpr size_t kMaxRequestBytes = kMaxHttpRequestBodyLength / 2;
+constexpr Duration kPositionCallTimeout = 2 * kRecordTransferTimeout;
 
-using KeyedRecord = std::pair<StreamId, const proto::StreamRecord*>;
-using TitlesById = std::map<uint64_t, const proto::PositionBatch::Title*>;
+using KeyedRecord = std::pair<StreamId, const std::string*>;
+using TitlesById = std::map<uint64_t, PositionSet::Title>;
 
+proto::StreamRecord ParseRecord(const std::string& bytes) {
+  proto::StreamRecord record;
+  record.ParseFromString(bytes);
+  return record;
+}
+
+// A PositionBatch that lists the title of each of its records.
+struct BatchBuilder {
+  void AddRecord(const std::string& bytes, const TitlesById& titles) {
+    proto::StreamRecord& record = *batch.add_records() = ParseRecord(bytes);
+    byte_count += bytes.size();
+    if (const uint64_t id = record.ticket().title_id(); title_ids.insert(id).second)
+      byte_count += (*batch.add_titles() = titles.at(id)).ByteSizeLong();
+  }
+
+  proto::PositionBatch batch;
+  std::set<uint64_t> title_ids;
+  size_t byte_count = 0;
+};
+
+// A JSON number holds it exactly, and it exceeds the versions of shard maps, which are import ids too.
+uint64_t GenerateImportId(EventLoop& loop) { return (loop.GenerateRandom() >> 12) | (uint64_t{1} << 52); }
+
+// A node replaces and syncs one file for each bucket of a request, so the number of buckets bounds the request's
+// duration. `records` are in the order of their keys, so that it replaces each file about once.
 uint64_t SendRecords(ClientSession& session, std::span<const KeyedRecord> records, const TitlesById& titles,
                      uint64_t import_id, bool is_for_shards) {
   uint64_t restored_count = 0;
   for (auto next = records.begin(); next != records.end();) {
-    proto::PositionBatch batch;
-    std::set<uint64_t> title_ids;
-    for (size_t size = 0; next != records.end() && size < kMaxRequestBytes; ++next) {
-      size += (*batch.add_records() = *next->second).ByteSizeLong();
-      const uint64_t title_id = next->second->ticket().title_id();
-      if (title_ids.insert(title_id).second) size += (*batch.add_titles() = *titles.at(title_id)).ByteSizeLong();
+    BatchBuilder builder;
+    for (std::set<uint32_t> buckets; next != records.end() && builder.byte_count < kMaxRequestBytes; ++next) {
+      buckets.insert(GetKeyBucket(next->first));
+      if (buckets.size() > kImportBucketCount) break;
+      builder.AddRecord(*next->second, titles);
     }
-    const Json body = {{"batch", absl::Base64Escape(batch.SerializeAsString())},
+    const Json body = {{"batch", absl::Base64Escape(builder.batch.SerializeAsString())},
                        {"import_id", import_id},
                        {"is_for_shards", is_for_shards}};
     restored_count +=
@@ -39,53 +66,59 @@ uint64_t SendRecords(ClientSession& session, std::span<const KeyedRecord> record
 
 }  // namespace
 
-uint64_t ExportPositions(ClientSession& session, const std::function<void(const std::string&)>& store_batch) {
-  uint64_t record_count = 0;
+void PositionSet::AddBatch(const std::string& serialized_batch, const RecordFilter& filter) {
   proto::PositionBatch batch;
-  std::set<uint64_t> title_ids;
+  if (!batch.ParseFromString(serialized_batch)) ThrowError("the batch of positions is malformed");
+  std::map<uint64_t, const Title*> titles;
+  for (const Title& title : batch.titles()) titles[title.title_id()] = &title;
+  for (proto::StreamRecord& record : *batch.mutable_records()) {
+    const auto title = titles.find(record.ticket().title_id());
+    if (title == titles.end() || !filter(*title->second, record)) continue;
+    titles_.try_emplace(title->first, *title->second);
+    std::string& bytes = records_[GetStreamId(record)];
+    if (!bytes.empty()) MergeStreamRecord(ParseRecord(bytes), record);
+    bytes = record.SerializeAsString();
+  }
+}
+
+void PositionSet::ReadFromCluster(ClientSession& session, const RecordFilter& filter) {
   Json groups;
   uint64_t cursor = 0;
   do {
-    const Json page = session.CallApi({.target = fmt::format("{}?cursor={}", kPositionsPath, cursor)});
+    const Json page = session.CallApi(
+        {.target = fmt::format("{}?cursor={}", kPositionsPath, cursor), .timeout = kPositionCallTimeout});
     if (cursor != 0 && page.at("groups") != groups) ThrowError("a group was added or removed meanwhile; retry");
     groups = page.at("groups");
     cursor = page.at("next_cursor");
     std::string bytes;
-    proto::PositionBatch part;
-    if (!absl::Base64Unescape(page.at("batch").get<std::string>(), &bytes) || !part.ParseFromString(bytes))
+    if (!absl::Base64Unescape(page.at("batch").get<std::string>(), &bytes))
       ThrowError("the head-end's page of positions is malformed");
-    record_count += part.records_size();
-    batch.mutable_records()->MergeFrom(part.records());
-    for (const proto::PositionBatch::Title& title : part.titles()) {
-      if (title_ids.insert(title.title_id()).second) *batch.add_titles() = title;
-    }
-    if (batch.records().empty() || (batch.records_size() < kBatchRecordCount && cursor != 0)) continue;
-    store_batch(std::exchange(batch, {}).SerializeAsString());
-    title_ids.clear();
+    AddBatch(bytes, filter);
   } while (cursor != 0);
-  return record_count;
 }
 
-uint64_t RestorePositions(ClientSession& session, const std::string& serialized_batch,
-                          const std::set<std::string>& title_names, uint64_t import_id) {
-  proto::PositionBatch batch;
-  if (!batch.ParseFromString(serialized_batch)) ThrowError("the batch of positions is malformed");
-  TitlesById titles;
-  for (const proto::PositionBatch::Title& title : batch.titles()) {
-    if (title_names.contains(title.name())) titles[title.title_id()] = &title;
+bool PositionSet::HasPosition(const proto::StreamRecord& record) const {
+  const auto stored = records_.find(GetStreamId(record));
+  return stored != records_.end() && GetPositionVersion(ParseRecord(stored->second)) >= GetPositionVersion(record);
+}
+
+void PositionSet::WriteBatches(const std::function<void(const std::string&)>& store_batch) const {
+  for (auto next = records_.begin(); next != records_.end();) {
+    BatchBuilder builder;
+    for (; next != records_.end() && builder.batch.records_size() < kBatchRecordCount; ++next)
+      builder.AddRecord(next->second, titles_);
+    store_batch(builder.batch.SerializeAsString());
   }
-  uint64_t restored_count = 0;
-  for (const bool is_for_shards : {false, true}) {
-    // A node rewrites one file for each bucket of a request, so the requests follow the order of the keys.
-    std::vector<KeyedRecord> keyed_records;
-    for (const proto::StreamRecord& record : batch.records()) {
-      if (!titles.contains(record.ticket().title_id())) continue;
-      keyed_records.emplace_back(is_for_shards ? GetStreamId(MakeShardEntry(record, 0)) : GetStreamId(record), &record);
-    }
-    std::ranges::sort(keyed_records);
-    restored_count = SendRecords(session, keyed_records, titles, import_id, is_for_shards);
-  }
-  return restored_count;
+}
+
+uint64_t PositionSet::RestoreToCluster(ClientSession& session) const {
+  const uint64_t import_id = GenerateImportId(session.GetRuntime().loop);
+  std::vector<KeyedRecord> keyed_records;
+  for (const auto& [id, bytes] : records_) keyed_records.emplace_back(id, &bytes);
+  SendRecords(session, keyed_records, titles_, import_id, /*is_for_shards=*/false);
+  for (auto& [key, bytes] : keyed_records) key = GetStreamId(MakeShardEntry(ParseRecord(*bytes), /*shard=*/0));
+  std::ranges::sort(keyed_records, {}, &KeyedRecord::first);
+  return SendRecords(session, keyed_records, titles_, import_id, /*is_for_shards=*/true);
 }
 
 }  // namespace stripecast

@@ -1,19 +1,40 @@
 #pragma once
 
-#include <functional>
-#include <set>
+#include <absl/container/btree_map.h>
 
+#include <functional>
+#include <map>
+
+#include "base/ids.h"
 #include "cli/session/client_session.h"
+#include "headend/accounts/position_backup.pb.h"
 
 namespace stripecast {
 
-// Reads the record of every stream, and passes serialized PositionBatch messages of about 100,000 to `store_batch`.
-// Returns the number of records. Throws if a group has no read quorum.
-uint64_t ExportPositions(ClientSession& session, const std::function<void(const std::string&)>& store_batch);
+// One record for each stream, and the names of their titles. It keeps the records serialized, in about 250 bytes each.
+// Methods throw on failure.
+class PositionSet {
+ public:
+  using Title = proto::PositionBatch::Title;
+  using RecordFilter = std::function<bool(const Title&, const proto::StreamRecord&)>;
 
-// Stores the streams of such a batch that are of `title_names` and have not expired, and returns their number.
-// `import_id` is a random number that all calls of one restore share.
-uint64_t RestorePositions(ClientSession& session, const std::string& serialized_batch,
-                          const std::set<std::string>& title_names, uint64_t import_id);
+  // Merges the records of a serialized PositionBatch that pass `filter` into those of their streams.
+  void AddBatch(const std::string& serialized_batch, const RecordFilter& filter);
+  // Adds the record of every stream of the cluster that passes `filter`. Throws if a group has no read quorum.
+  void ReadFromCluster(ClientSession& session, const RecordFilter& filter);
+
+  // Returns whether the set has the stream of `record`, with that position or a later one.
+  [[nodiscard]] bool HasPosition(const proto::StreamRecord& record) const;
+  [[nodiscard]] size_t size() const { return records_.size(); }
+
+  // Passes serialized PositionBatch messages of up to 100,000 records to `store_batch`, in the order of the ids.
+  void WriteBatches(const std::function<void(const std::string&)>& store_batch) const;
+  // Stores the streams in the cluster, and returns their number, without those that have expired or have no film there.
+  uint64_t RestoreToCluster(ClientSession& session) const;
+
+ private:
+  absl::btree_map<StreamId, std::string> records_;
+  std::map<uint64_t, Title> titles_;  // By id.
+};
 
 }  // namespace stripecast

@@ -17,6 +17,18 @@ constexpr uint32_t kFormatVersion = 1;
 // It excludes files that others have put into the directories.
 const std::regex kKeyPattern(R"([a-z]+/(?:(\d{8})-)?([0-9a-f]{64})(?:\.[a-z]+)?)");
 
+// Returns the keys of the `objects` that are no snapshot, and that no readable snapshot lists.
+std::set<std::string> ListUnlistedKeys(BackupStore& store, const ObjectSizes& objects) {
+  std::set<std::string> keys;
+  for (const auto& [key, size] : objects) keys.insert(key);
+  for (const auto& [number, key] : FindSnapshotKeys(objects)) {
+    keys.erase(key);
+    const Result<Snapshot> snapshot = CatchError([&store, &key = key] { return ReadSnapshot(store, key); });
+    for (const Snapshot::Object& object : ListNeededObjects(snapshot.value_or(Snapshot()))) keys.erase(object.key());
+  }
+  return keys;
+}
+
 }  // namespace
 
 std::vector<Snapshot::Object> ListNeededObjects(const Snapshot& snapshot) {
@@ -60,23 +72,25 @@ Snapshot ReadSnapshot(BackupStore& store, const std::string& key) {
   return snapshot;
 }
 
-void WriteSnapshot(BackupStore& store, uint32_t number, Snapshot snapshot) {
+std::string WriteSnapshot(BackupStore& store, uint32_t number, Snapshot snapshot) {
   snapshot.set_format_version(kFormatVersion);
   const std::string text = SerializeJson(ConvertMessageToJson(snapshot)) + "\n";
-  store.WriteObject(fmt::format("snapshots/{:08}-{}.json", number, ComputeSha256(AsBytes(text))), text);
+  std::string key = fmt::format("snapshots/{:08}-{}.json", number, ComputeSha256(AsBytes(text)));
+  store.WriteObject(key, text);
+  return key;
 }
 
 void CheckObjectSize(const ObjectSizes& objects, const Snapshot::Object& object) {
   const auto found = objects.find(object.key());
-  if (found == objects.end()) ThrowError("the backup is damaged: {} is missing", object.key());
+  if (found == objects.end()) throw DamagedObjectError(object.key() + " is missing");
   if (found->second != object.size())
-    ThrowError("the backup is damaged: {} has {} bytes, not {}", object.key(), found->second, object.size());
+    throw DamagedObjectError(fmt::format("{} has {} bytes, not {}", object.key(), found->second, object.size()));
 }
 
 std::string ReadVerifiedObject(BackupStore& store, const std::string& key) {
   std::string bytes = store.ReadObject(key);
   if (!key.contains(ComputeSha256(AsBytes(bytes))))
-    ThrowError("the backup is damaged: {} does not have the SHA-256 of its name", key);
+    throw DamagedObjectError(key + " does not have the SHA-256 of its name");
   return bytes;
 }
 
@@ -84,11 +98,12 @@ OpenedObject OpenTitleObject(BackupStore& store, const std::string& key) {
   OpenedObject object = store.OpenObject(key);
   const Result<proto::TitleInfo> title = ReadBackupTitle(object.path);
   if (!title) ThrowError("{}: {}", object.path, title.error().message);
-  if (MakeTitleKey(*title) != key) ThrowError("the backup is damaged: {} holds another title or version", key);
+  if (MakeTitleKey(*title) != key) throw DamagedObjectError(key + " holds another title or version");
   return object;
 }
 
-uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes& initial_objects) {
+uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes& initial_objects,
+                        bool has_added_snapshot) {
   const ObjectSizes objects = store.ListAllObjects();
   std::set<std::string> kept_keys;
   const std::map<uint32_t, std::string> snapshot_keys = FindSnapshotKeys(objects);
@@ -105,6 +120,7 @@ uint64_t PruneSnapshots(BackupStore& store, size_t kept_count, const ObjectSizes
       kept_keys.insert(object.key());
     }
   }
+  if (!has_added_snapshot && !store.IsLocked()) kept_keys.merge(ListUnlistedKeys(store, objects));
   // The snapshots go first, so that an interruption leaves none that lacks an object.
   uint64_t deleted_bytes = 0;
   for (const bool is_snapshot : {true, false}) {

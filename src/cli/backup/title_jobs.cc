@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "protocol/title_name.h"
+
 namespace stripecast {
 namespace {
 
@@ -64,6 +66,16 @@ std::map<std::string, proto::TitleInfo> FetchTitles(ClientSession& session, decl
     titles[title.name()].Swap(&title);
   }
   return titles;
+}
+
+TitleLookup::TitleLookup(const std::map<std::string, proto::TitleInfo>& titles) : titles_(titles) {
+  for (const auto& [name, title] : titles) titles_by_normalized_name_[NormalizeTitleName(name)] = &title;
+}
+
+const proto::TitleInfo* TitleLookup::FindTitle(const std::string& name) const {
+  if (const auto exact = titles_.find(name); exact != titles_.end()) return &exact->second;
+  const auto title = titles_by_normalized_name_.find(NormalizeTitleName(name));
+  return title == titles_by_normalized_name_.end() ? nullptr : title->second;
 }
 
 std::vector<Result<>> MoveTitles(const LibraryJob& job, const std::vector<uint64_t>& sizes,

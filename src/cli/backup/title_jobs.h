@@ -27,12 +27,18 @@ Task<T> RunBlocking(ClientSession& session, std::type_identity_t<std::function<T
   return ComputeOnWorker(session.GetRuntime().loop, [work = std::move(work)] { return CatchError(work); });
 }
 
-// Runs the event loop until `task` has finished, and returns its value or throws its error.
+// Runs the event loop until `task` has finished.
+template <typename T>
+Result<T> WaitForResult(ClientSession& session, Task<T> task) {
+  TaskGroup tasks;
+  return session.AwaitResult<Result<T>>(
+      [&](Completion<T> done) { tasks.AddTask(ReportCompletion(std::move(task), std::move(done))); });
+}
+
+// The same, but throws an error.
 template <typename T>
 T WaitForTask(ClientSession& session, Task<T> task) {
-  TaskGroup tasks;
-  return session.Await<T>(
-      [&](Completion<T> done) { tasks.AddTask(ReportCompletion(std::move(task), std::move(done))); });
+  return GetValueOrThrow(WaitForResult(session, std::move(task)));
 }
 
 // Returns whether `step` has succeeded. It reports an exception as a failure of `subject`, unless that is an
@@ -41,6 +47,19 @@ bool TryStep(const LibraryJob& job, const std::string& subject, const std::funct
 
 // Returns the titles that `list` finds, by name.
 std::map<std::string, proto::TitleInfo> FetchTitles(ClientSession& session, decltype(&CatalogApi::ListAllTitles) list);
+
+// Finds titles by name in any Unicode normalization, as the catalog does.
+class TitleLookup {
+ public:
+  // `titles` must outlive this object.
+  explicit TitleLookup(const std::map<std::string, proto::TitleInfo>& titles);
+  // Prefers an exact match. Returns null if there is none.
+  [[nodiscard]] const proto::TitleInfo* FindTitle(const std::string& name) const;
+
+ private:
+  const std::map<std::string, proto::TitleInfo>& titles_;
+  std::map<std::string, const proto::TitleInfo*> titles_by_normalized_name_;
+};
 
 // Runs `move_title` for each index of `sizes`, at most `job.job_count` at once, and returns their results. The function
 // gets an observer for the progress of its title.

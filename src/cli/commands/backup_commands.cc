@@ -78,7 +78,8 @@ class LibraryBackupCommand : LibraryCommand {
     app.add_option("--keep", kept_count_, "Then delete all but this many snapshots, and what only those had [all]")
         ->check(MakeRangeValidator(1, 1'000'000));
     app.add_flag("--drop-missing", options_.drops_missing_titles,
-                 "Leave out the titles that the cluster has lost or never had, like deleted ones");
+                 "Leave out the titles that the cluster has lost or never had, like deleted ones, and ignore a damaged "
+                 "snapshot");
     app.add_flag("--list", is_listing_, "Only list the snapshots; it needs no cluster")
         ->excludes("--verify", "--keep", "--drop-missing");
     app.add_flag("--prune-only", is_pruning_only_, "Only apply --keep, as on a full disk; it needs no cluster")
@@ -94,8 +95,9 @@ class LibraryBackupCommand : LibraryCommand {
     uint64_t deleted_bytes = 0;
     const bool may_prune = kept_count_ != 0 && !HasFailed();
     if (may_prune) {
-      const auto prune = [store = job.store, count = kept_count_, objects = report.initial_objects] {
-        return PruneSnapshots(*store, count, objects);
+      const auto prune = [store = job.store, count = kept_count_, objects = report.initial_objects,
+                          has_added_snapshot = !report.is_unchanged] {
+        return PruneSnapshots(*store, count, objects, has_added_snapshot);
       };
       TryStep(job, "with --keep",
               [&] { deleted_bytes = WaitForTask(job.session, RunBlocking<uint64_t>(job.session, prune)); });
@@ -117,7 +119,8 @@ class LibraryBackupCommand : LibraryCommand {
   void PruneStore(const CommandContext& context) const {
     const std::shared_ptr<BackupStore> store = OpenStore();
     store->BeginWriting();
-    const uint64_t deleted_bytes = PruneSnapshots(*store, kept_count_, store->ListAllObjects());
+    const uint64_t deleted_bytes =
+        PruneSnapshots(*store, kept_count_, store->ListAllObjects(), /*has_added_snapshot=*/false);
     context.PrintResult({{"deleted_bytes", deleted_bytes}}, "Deleted " + FormatBytes(deleted_bytes));
   }
 

@@ -2,6 +2,8 @@
 #include <absl/strings/ascii.h>
 
 #include "cli/backup/revocation_backup.h"
+#include "cli/backup/title_jobs.h"
+#include "cli/backup/title_settings.h"
 #include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/output_stream.h"
@@ -99,6 +101,9 @@ class ExportCommand {
     // A title must be salvageable from a cluster that cannot read its revocations, or has no group left.
     const Result<proto::RevocationList> revocations =
         is_backup && !request_.is_orphaned ? FetchRevocations(session) : proto::RevocationList();
+    Result<std::optional<proto::TitleRights>> window;
+    if (is_backup && !request_.is_orphaned)
+      window = WaitForResult(session, FetchWindow(session.GetHeadends(), request_.name));
     ProgressBar progress_bar("Exporting");
     request_.on_progress = std::bind_front(&ProgressBar::Update, &progress_bar);
     request_.sink = [write_unit = std::move(write_unit)](ByteSpan unit) {
@@ -108,7 +113,8 @@ class ExportCommand {
     request_.on_manifest = [&](const proto::TitleInfo& title, uint32_t part, const Manifest& manifest) {
       if (is_backup) {
         return (part == ListCurrentParts(title).front()
-                    ? WriteBackupHeader(title, revocations.value_or(proto::RevocationList()))
+                    ? WriteBackupHeader(title, revocations.value_or(proto::RevocationList()),
+                                        window.value_or(std::nullopt))
                     : "") +
                WritePartHeader(manifest);
       }
@@ -123,6 +129,10 @@ class ExportCommand {
           fmt::format("stripecast: warning: the backup has no revocations: {}; save them later with "
                       "`accounts export-revocations`",
                       revocations.error().message));
+    }
+    if (!window) {
+      PrintDiagnostic(fmt::format("stripecast: warning: the backup lacks the title's window, if it has one: {}",
+                                  window.error().message));
     }
     if (!omissions.empty()) {
       PrintDiagnostic(fmt::format(

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "cli/backup/revocation_backup.h"
+#include "cli/backup/title_jobs.h"
+#include "cli/backup/title_settings.h"
 #include "cli/commands/auxiliary_options.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
@@ -196,6 +198,11 @@ class IngestCommand {
     if (!is_json_ && (revocation_count > 0 || plan_.titles.empty())) {
       PrintLine(fmt::format("Restored {} revocation{} that the cluster lacked", revocation_count,
                             revocation_count == 1 ? "" : "s"));
+    }
+    for (PlannedTitle& title : plan_.titles) {
+      if (!title.validity || !title.first_backup) continue;
+      title.validity =
+          WaitForResult(session, RestoreWindow(session.GetHeadends(), title.name, *title.first_backup, is_replacing_));
     }
     const auto client =
         TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken(), publish_query_);

@@ -57,36 +57,51 @@ GroupIndex ChooseGroup(const ClusterView& cluster, const ShardTable& table, Stre
 
 }  // namespace
 
-proto::StreamRecord MakeRestoredRecord(proto::StreamRecord saved, const proto::TitleInfo& version, GroupIndex group) {
+proto::StreamRecord MakeRestoredRecord(proto::StreamRecord saved, const proto::TitleRecord& title, GroupIndex group) {
   proto::Ticket& ticket = *saved.mutable_ticket();
+  const proto::TitleInfo& version = *FindCurrentVersion(title);
   const PositionVersion position_version = GetPositionVersion(saved);
-  const uint64_t epoch = std::max<uint64_t>(ticket.resume_epoch() - 1, 1);
+  const bool has_same_id = ticket.title_id() == title.title_id();
+  const uint64_t epoch = has_same_id ? std::max<uint64_t>(ticket.resume_epoch() - 1, 1) : ticket.resume_epoch() + 1;
+  // A reservation pins its replica, so a ticket whose replica is gone has none.
+  const bool has_lost_replica =
+      ticket.replica_id() != 0 && FindReplica(title, ReplicaId{ticket.replica_id()}) == nullptr;
+  saved.set_released_epoch(std::max({saved.released_epoch(), epoch, has_lost_replica ? ticket.resume_epoch() : 0}));
   saved.mutable_viewer()->set_start_epoch(GetStartEpoch(saved));
+  // The saved epoch follows the commands of the backup's cluster, and the title's next revocation here must cover it.
+  saved.mutable_viewer()->set_min_revocation_epoch(
+      std::min(GetMinRevocationEpoch(saved), title.rights().revocation_epoch() + 1));
   saved.mutable_viewer()->clear_ticket_epoch();
   saved.mutable_viewer()->clear_move_origin();
+  saved.clear_origins();
   ticket.set_resume_epoch(epoch);
-  saved.set_released_epoch(epoch);
+  // The restore writes the shards' final copies itself.
+  saved.set_final_copy_epoch(epoch);
+  saved.set_has_revoked_copy(saved.is_revoked());
   saved.set_viewer_epoch(std::min(saved.viewer_epoch(), epoch));
   SetPositionVersion(position_version, saved);
   saved.clear_is_pointer();
   saved.clear_may_be_stale();
 
   ticket.set_group(group);
-  ticket.set_title_id(version.title_id());
-  ticket.set_title_version(version.version());
-  if (std::cmp_greater_equal(ticket.rendition(), version.renditions_size())) ticket.set_rendition(0);
+  ticket.set_title_id(title.title_id());
+  if (!has_same_id) ticket.set_title_version(version.version());
   ticket.clear_replica_id();
   ticket.clear_audio_replica_id();
   ticket.clear_seed();
   ticket.clear_lower_renditions();
-  ticket.clear_track_revision();
-  ticket.clear_track_mask();
+  // The rendition is an index in the ticket's revision.
+  if (!has_same_id || FindRevision(version, ticket.track_revision()) == nullptr) {
+    if (std::cmp_greater_equal(ticket.rendition(), version.renditions_size())) ticket.set_rendition(0);
+    ticket.clear_track_revision();
+    ticket.clear_track_mask();
+  }
   return saved;
 }
 
 PositionBackupRoutes::PositionBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards,
-                                           StreamRouter& router)
-    : context_(context), shards_(shards), router_(router) {
+                                           StreamRouter& router, PeerMonitor& peers)
+    : context_(context), shards_(shards), router_(router), peers_(peers) {
   const auto add_route = [&](const char* method, const ApiEndpoint& endpoint, auto handler) {
     headend.api.AddRoute(method, endpoint, Role::kAdmin, [handler, this](const ApiCall& call) {
       calls_.AddTask(ReportCompletion(std::invoke(handler, this, call), [call](Result<Json> response) {
@@ -99,14 +114,14 @@ PositionBackupRoutes::PositionBackupRoutes(HeadendContext headend, StreamContext
             &PositionBackupRoutes::RestorePositions);
 }
 
-std::optional<proto::StreamRecord> PositionBackupRoutes::SelectRecord(GroupIndex group,
-                                                                      proto::StreamRecord stored) const {
-  const GroupIndex holder = stored.ticket().group();
+// The groups are read in turn, so a stream can move from an unread group into one that has been read. The group that it
+// has left keeps a pointer with its state at the move. A page therefore has pointers too, and the client merges them.
+std::optional<proto::StreamRecord> PositionBackupRoutes::SelectRecord(proto::StreamRecord stored) const {
   if (stored.ticket().resume_epoch() == 0) return std::nullopt;
+  if (!stored.has_shard_entry()) return stored;
   // Only the account shards have the streams of an abandoned group.
-  if (IsShardCopy(stored) && IsGroupAbandoned(context_.cluster, holder)) return RestoreStreamRecord(std::move(stored));
-  if (stored.has_shard_entry() || IsPositionLost(context_.cluster, stored)) return std::nullopt;
-  return holder == group || context_.cluster.IsGroupRemoved(holder) ? std::optional(std::move(stored)) : std::nullopt;
+  if (!IsShardCopy(stored) || !IsGroupAbandoned(context_.cluster, stored.ticket().group())) return std::nullopt;
+  return RestoreStreamRecord(std::move(stored));
 }
 
 // A cursor is a group's index times kBucketCount, plus a bucket.
@@ -130,7 +145,7 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
     auto records = co_await scan.ReadRecords(node_count);
     if (!records) co_return ForwardError(records);
     for (auto& [key, stored] : *records) {
-      std::optional<proto::StreamRecord> record = SelectRecord(group, std::move(stored));
+      std::optional<proto::StreamRecord> record = SelectRecord(std::move(stored));
       if (!record) continue;
       const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record->ticket().title_id()});
       if (title == nullptr || GetNamedVersion(*title) == 0 || IsOfDeletedFilm(*title, record->ticket())) continue;
@@ -141,6 +156,7 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
       proto::PositionBatch::Title& entry = *batch.add_titles();
       entry.set_title_id(title->title_id());
       entry.set_name(title->name());
+      entry.set_first_version(title->first_version());
     }
   }
   co_return MakePage(context_.cluster, batch, (group * kBucketCount) + scan.next_bucket());
@@ -163,24 +179,22 @@ Task<Json> PositionBackupRoutes::RestorePositions(ApiCall call) {
     co_return MakeError(ErrorCode::kUnavailable, "the account shards are being built, which needs every group; retry");
 
   // 1. Assign each record to a title and to its groups.
-  std::map<uint64_t, const proto::TitleInfo*> versions;
-  for (const proto::PositionBatch::Title& entry : batch->titles()) {
-    if (const proto::TitleRecord* title = context_.catalog.FindByName(entry.name()))
-      versions[entry.title_id()] = FindCurrentVersion(*title);
-  }
+  std::map<uint64_t, const proto::TitleRecord*> titles;
+  for (const proto::PositionBatch::Title& entry : batch->titles())
+    titles[entry.title_id()] = context_.catalog.LookUpTitle(entry.name()).value_or(nullptr);
   RecordsByGroup batches;
   size_t restored_count = 0;
+  uint64_t last_start_epoch = 0;
   for (const proto::StreamRecord& saved : batch->records()) {
-    const proto::TitleInfo* version = versions[saved.ticket().title_id()];
-    if (version == nullptr || context_.loop.GetWallTime() - GetUpdateTime(saved) > kPositionRetention) continue;
+    const proto::TitleRecord* title = titles[saved.ticket().title_id()];
+    if (title == nullptr || context_.loop.GetWallTime() - GetUpdateTime(saved) > kPositionRetention) continue;
+    if (title->title_id() == saved.ticket().title_id() && IsOfDeletedFilm(*title, saved.ticket())) continue;
+    // The clock of the saved cluster may have been ahead. Later starts and limit checks must outrank its values.
+    last_start_epoch = std::max({last_start_epoch, GetStartEpoch(saved), saved.limit_ballot()});
     ++restored_count;
     const StreamId id = GetStreamId(saved);
     const GroupIndex group = ChooseGroup(context_.cluster, *table, id);
-    proto::StreamRecord record = MakeRestoredRecord(saved, *version, group);
-    // The saved epoch follows the commands of the backup's cluster, and the title's next revocation here must cover it.
-    const proto::TitleRights& rights = context_.catalog.FindById(TitleId{version->title_id()})->rights();
-    record.mutable_viewer()->set_min_revocation_epoch(
-        std::min(GetMinRevocationEpoch(saved), rights.revocation_epoch() + 1));
+    const proto::StreamRecord record = MakeRestoredRecord(saved, *title, group);
     if (!*is_for_shards) {
       MergeStreamRecord(record, batches[group][id]);
       continue;
@@ -191,6 +205,7 @@ Task<Json> PositionBackupRoutes::RestorePositions(ApiCall call) {
         MergeStreamRecord(entry, batches[holder][GetStreamId(entry)]);
     }
   }
+  peers_.ObserveStartEpoch(last_start_epoch);
 
   // 2. Store them. A move of shards that has scanned a group before that has left its map there.
   std::vector<GroupIndex> groups;

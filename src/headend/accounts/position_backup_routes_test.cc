@@ -9,11 +9,14 @@ namespace {
 
 constexpr GroupIndex kLiveGroup = 5;
 constexpr GroupIndex kRestoredGroup = 1;
+constexpr uint64_t kTitleId = 9;
 
 proto::StreamRecord MakePlayingRecord() {
   proto::StreamRecord record;
   record.mutable_ticket()->set_stream_id(0x1234'0000);
   record.mutable_ticket()->set_resume_epoch(1000);
+  record.mutable_ticket()->set_title_id(kTitleId);
+  record.mutable_ticket()->set_title_version(1);
   record.mutable_ticket()->set_group(kLiveGroup);
   record.mutable_ticket()->set_replica_id(77);
   record.mutable_ticket()->set_rendition(3);
@@ -24,11 +27,16 @@ proto::StreamRecord MakePlayingRecord() {
   return record;
 }
 
-proto::StreamRecord RestoreRecord(const proto::StreamRecord& saved) {
-  proto::TitleInfo version;
-  version.set_title_id(9);
-  version.add_renditions();
-  return MakeRestoredRecord(saved, version, kRestoredGroup);
+// The title has the replica of MakePlayingRecord only if `has_replica`.
+proto::StreamRecord RestoreRecord(const proto::StreamRecord& saved, uint64_t title_id = kTitleId,
+                                  bool has_replica = true) {
+  proto::TitleRecord title;
+  title.set_title_id(title_id);
+  title.set_current_version(2);
+  title.add_versions()->set_version(2);
+  title.mutable_versions(0)->add_renditions();
+  title.add_replicas()->mutable_info()->set_replica_id(has_replica ? 77 : 78);
+  return MakeRestoredRecord(saved, title, kRestoredGroup);
 }
 
 TEST(PositionRestoreTest, RestoredStreamIsStoppedAndMayBeResumed) {
@@ -38,6 +46,22 @@ TEST(PositionRestoreTest, RestoredStreamIsStoppedAndMayBeResumed) {
   EXPECT_EQ(restored.position_us(), 16'000'000);
   EXPECT_EQ(restored.ticket().title_id(), 9);
   EXPECT_EQ(restored.ticket().rendition(), 0);
+}
+
+TEST(PositionRestoreTest, TicketOfLostReplicaNeedsRenewalAndKeepsItsVersion) {
+  const proto::StreamRecord restored = RestoreRecord(MakePlayingRecord(), kTitleId, /*has_replica=*/false);
+  const Result<> checked = CheckTicketEpoch(restored, 1000);
+  ASSERT_FALSE(checked);
+  EXPECT_EQ(checked.error().code, ErrorCode::kStaleTicket);
+  EXPECT_EQ(restored.ticket().title_version(), 1);
+}
+
+TEST(PositionRestoreTest, StreamOfAnotherTitleIdOutranksItsSavedCopy) {
+  proto::StreamRecord copy = MakePlayingRecord();
+  MergeStreamRecord(RestoreRecord(copy, kTitleId + 1, /*has_replica=*/false), copy);
+  EXPECT_EQ(copy.ticket().title_id(), kTitleId + 1);
+  EXPECT_EQ(copy.ticket().title_version(), 2);
+  EXPECT_EQ(copy.position_us(), 16'000'000);
 }
 
 TEST(PositionRestoreTest, LiveStreamKeepsItsReservationAndPosition) {

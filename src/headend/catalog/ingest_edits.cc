@@ -5,6 +5,7 @@
 
 #include "headend/catalog/part_validation.h"
 #include "headend/catalog/track_edits.h"
+#include "protocol/title_identity.h"
 
 namespace stripecast {
 namespace {
@@ -20,9 +21,25 @@ using ReplicasByPart = std::map<uint32_t, proto::ReplicaRecord*>;
 
 bool IsIngesting(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() != 0; }
 
-uint64_t GetNextVersion(const proto::TitleRecord& title) {
+uint64_t GetEpochEndVersion(const proto::TitleRecord& title) {
+  return (GetEpoch(title.revision()) + 1) * kVersionsPerEpoch;
+}
+
+// A `last_version` beyond this epoch's numbers is that of a restored title. Its former cluster may have issued further
+// numbers after the backup, as may an earlier epoch, so the next one skips a random count.
+uint64_t GetNextVersion(const proto::TitleRecord& title, uint64_t random) {
   if (title.last_version() == 0) return 1;
+  if (title.last_version() >= GetEpochEndVersion(title)) return title.last_version() + 1 + (random % kVersionsPerEpoch);
   return std::max(title.last_version(), GetEpoch(title.revision()) * kVersionsPerEpoch) + 1;
+}
+
+// Returns whether the saved version may get its number again. A deleted or replaced version never returns.
+bool CanKeepVersion(const proto::TitleRecord& title, const proto::TitleIdentity& identity) {
+  if (identity.title_id() == 0 || FindVersion(title, identity.version()) != nullptr) return false;
+  if (title.last_version() == 0) return true;
+  const uint64_t latest_version = GetNamedVersion(title) != 0 ? GetNamedVersion(title) : title.last_version();
+  return identity.title_id() == title.title_id() &&
+         (identity.version() > latest_version || identity.version() == title.lost_version());
 }
 
 std::unexpected<Error> MakeExistsError(const proto::TitleRecord& title) {
@@ -61,6 +78,8 @@ Result<proto::TitleInfo> MakeVersionInfo(const proto::TitleRecord& title, uint64
     *info.mutable_renditions() = request.renditions();
   } else if (const auto added = AddTracks(info, request, /*epoch=*/0); !added) {
     return ForwardError(added);
+  } else if (const auto restored = RestoreTrackHistory(request.identity(), info); !restored) {
+    return ForwardError(restored);
   }
   return info;
 }
@@ -204,7 +223,11 @@ Result<> CheckMaySupersede(const proto::TitleRecord& title, const proto::TitleIn
 
 Result<> PublishNewVersion(proto::TitleRecord& title, const proto::PublishIngestRequest& request,
                            const Replicas& selected) {
-  auto version = MakeVersionInfo(title, GetNextVersion(title), request);
+  const proto::TitleIdentity& identity = request.identity();
+  const bool keeps_version = CanKeepVersion(title, identity);
+  if (keeps_version) title.set_title_id(identity.title_id());
+  const uint64_t number = keeps_version ? identity.version() : GetNextVersion(title, selected.front()->ingest_id());
+  auto version = MakeVersionInfo(title, number, request);
   if (!version) return ForwardError(version);
   if (title.current_version() == 0) ClearPreparation(title);
   title.clear_refused_additions();
@@ -212,8 +235,11 @@ Result<> PublishNewVersion(proto::TitleRecord& title, const proto::PublishIngest
   const proto::TitleInfo* previous = FindVersion(title, GetNamedVersion(title));
   const uint64_t previous_first_version = previous == nullptr ? title.first_version() : previous->first_version();
   version->set_first_version(GetNamedVersion(title) == 0 ? version->version() : previous_first_version);
+  if (keeps_version) version->set_first_version(identity.first_version());
   title.set_first_version(version->first_version());
-  title.set_last_version(version->version());
+  if (number > title.last_version())
+    title.set_last_version(keeps_version ? std::max(number, GetEpochEndVersion(title)) : number);
+  title.clear_lost_version();
   title.set_current_version(version->version());
   ServeParts(title, MatchParts(*version, request, selected));
   *title.add_versions() = std::move(*version);

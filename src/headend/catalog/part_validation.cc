@@ -11,6 +11,8 @@ namespace stripecast {
 namespace {
 
 constexpr uint64_t kMaxTitleBytes = uint64_t{1} << 50;
+// A JSON number holds it exactly, also after many replacements.
+constexpr uint64_t kMaxVersion = uint64_t{1} << 52;
 // Bounds a title's record, which must fit in a transaction of etcd.
 constexpr size_t kMaxLabelLength = 256;
 
@@ -58,6 +60,17 @@ Result<> ValidateTrack(const proto::TrackInfo& track) {
                                {"name", track.name().size() <= kMaxLabelLength}});
 }
 
+Result<> ValidateIdentity(const proto::TitleIdentity& identity) {
+  for (const proto::TrackInfo& track : identity.removed_tracks()) {
+    // A loss of etcd leaves only the id and the kind of a removed track.
+    const bool is_stub = !track.has_storage() && track.language().empty() && track.name().empty();
+    if (auto valid = is_stub ? Result<>() : ValidateTrack(track); !valid) return valid;
+  }
+  return CheckFields("title identity", {{"version", (identity.version() != 0) == (identity.title_id() != 0) &&
+                                                        identity.version() <= kMaxVersion},
+                                        {"first_version", identity.first_version() <= identity.version()}});
+}
+
 Result<> CheckRange(std::string_view field, uint64_t value, uint64_t min_value, uint64_t max_value) {
   if (value >= min_value && value <= max_value) return {};
   return MakeError(ErrorCode::kInvalidArgument, "{} is {}, expected {} to {}", field, value, min_value, max_value);
@@ -75,6 +88,7 @@ Result<> ValidateIngestRequest(const proto::BeginIngestRequest& request) {
 }
 
 Result<> ValidatePublishRequest(const proto::PublishIngestRequest& request) {
+  if (auto valid = ValidateIdentity(request.identity()); !valid) return valid;
   const std::set replica_ids(request.track_replica_ids().begin(), request.track_replica_ids().end());
   if (request.track_replica_ids_size() != request.tracks_size() || std::ssize(replica_ids) != request.tracks_size()) {
     return MakeError(ErrorCode::kInvalidArgument,

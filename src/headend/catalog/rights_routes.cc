@@ -59,13 +59,16 @@ Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
     call.Fail(ForwardError(result));
     co_return {};
   }
-  call.Reply({{"name", title->name()},
-              {"title_id", FormatId(TitleId{title->title_id()})},
-              {"last_version", title->last_version()},
-              {kFromField, title->rights().available_from_unix_s()},
-              {kUntilField, title->rights().available_until_unix_s()},
-              {"is_saved", GetNamedVersion(*title) != 0},
-              {"is_deleted", GetNamedVersion(*title) == 0 && title->last_version() != 0}});
+  const bool is_deleted = GetNamedVersion(*title) == 0 && title->last_version() != 0;
+  Json response = {{"name", title->name()},
+                   {kFromField, title->rights().available_from_unix_s()},
+                   {kUntilField, title->rights().available_until_unix_s()},
+                   {"is_saved", GetNamedVersion(*title) != 0},
+                   {"is_deleted", is_deleted}};
+  // A backup compares these with its copy before it drops that.
+  if (is_deleted)
+    response.update({{"title_id", FormatId(TitleId{title->title_id()})}, {"last_version", title->last_version()}});
+  call.Reply(std::move(response));
   co_return {};
 }
 

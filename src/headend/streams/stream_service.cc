@@ -95,7 +95,7 @@ class StreamServiceImpl final : public StreamService {
         routes_(headend, context_, router_, registry_, accounts_, peers_, cluster),
         viewing_routes_(headend, context_, router_, shards_, accounts_),
         account_routes_(headend, context_, router_, accounts_),
-        position_routes_(headend, context_, shards_, router_),
+        position_routes_(headend, context_, shards_, router_, peers_),
         backup_routes_(headend, context_, shards_, registry_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {

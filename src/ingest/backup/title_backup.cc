@@ -50,6 +50,9 @@ class BackupReader : public UnitSource {
 
   [[nodiscard]] const proto::TitleInfo& title() const { return title_; }
   proto::RevocationList TakeRevocations() { return std::move(*extension_.mutable_revocations()); }
+  [[nodiscard]] std::optional<proto::TitleRights> GetWindow() const {
+    return extension_.has_window() ? std::optional(extension_.window()) : std::nullopt;
+  }
 
   // Fails if anything follows the last part. Call it once, instead of SeekToPart.
   Result<> CheckFileEnd() {
@@ -130,9 +133,11 @@ class BackupReader : public UnitSource {
 
 }  // namespace
 
-std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations) {
+std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations,
+                              const std::optional<proto::TitleRights>& window) {
   proto::BackupHeaderExtension extension;
   *extension.mutable_revocations() = revocations;
+  if (window) *extension.mutable_window() = *window;
   return std::string(GetFirstLine(title)) + WriteRecord(title.SerializeAsString() + extension.SerializeAsString());
 }
 
@@ -154,6 +159,12 @@ Result<proto::RevocationList> ReadBackupRevocations(const std::filesystem::path&
   const auto reader = BackupReader::Open(path);
   if (!reader) return ForwardError(reader);
   return (*reader)->TakeRevocations();
+}
+
+Result<std::optional<proto::TitleRights>> ReadBackupWindow(const std::filesystem::path& path) {
+  const auto reader = BackupReader::Open(path);
+  if (!reader) return ForwardError(reader);
+  return (*reader)->GetWindow();
 }
 
 Result<std::unique_ptr<UnitSource>> OpenBackupPart(const std::filesystem::path& path, size_t position) {

@@ -152,6 +152,7 @@ class SourceContent : public IngestContent {
   Task<proto::PublishIngestRequest> UploadRenditions(IngestAttempt& attempt) {
     proto::PublishIngestRequest request;
     request.set_superseded_version(attempt.damaged_title().title().version());
+    if (request_.identity) *request.mutable_identity() = *request_.identity;
     for (uint32_t index = 0; index < sources_.size(); ++index) {
       const auto writers = co_await attempt.OpenReplicas(1);
       if (!writers) co_return ForwardError(writers);
@@ -238,6 +239,7 @@ class RestoredContent : public IngestContent {
     proto::PublishIngestRequest request = upload.MakePublishRequest();
     *request.mutable_renditions() = backup_.title.renditions();
     request.clear_moved_track_ids();  // The saved order already shows which default is in effect.
+    if (identity_) *request.mutable_identity() = *identity_;
     // The request has no removed tracks, so its indexes differ.
     const std::vector<uint32_t> saved_indexes = ListCurrentParts(backup_.title);
     for (proto::RenditionInfo& rendition : *request.mutable_renditions()) {

@@ -1,13 +1,10 @@
 """`backup` and `restore` with a directory and with a bucket."""
 
-import base64
 import contextlib
-import json
 import os
 import random
 import re
 import shutil
-import time
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +13,14 @@ import pytest
 from tests.support.api_calls import get_stream, list_account, list_group_nodes, list_replica_groups
 from tests.support.backend import Backend
 from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.library_backups import (
+    find_title_file,
+    flip_last_bit,
+    list_files,
+    run_refused,
+    store_old_streams,
+    write_s3_config,
+)
 from tests.support.local_cluster import LocalCluster
 from tests.support.minio_server import BUCKET, MinioServer, PausingRelay
 from tests.support.polling import wait_until
@@ -38,26 +43,6 @@ def read_library(cluster: LocalCluster) -> dict[str, Any]:
         title["name"]: (title["renditions"], cluster.export_title(title["name"]))
         for title in cluster.run_json("titles")
     }
-
-
-def list_files(directory: Path) -> dict[Path, int]:
-    return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
-
-
-def find_title_file(directory: Path, name: str) -> Path:
-    snapshot = json.loads(max(directory.glob("snapshots/*")).read_text())
-    return directory / str(next(title["object"]["key"] for title in snapshot["titles"] if title["name"] == name))
-
-
-def flip_last_bit(path: Path) -> None:
-    content = path.read_bytes()
-    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
-
-
-def run_refused(cluster: LocalCluster, *arguments: object) -> str:
-    result = cluster.run(*arguments, check=False)
-    assert result.returncode == 1, result
-    return result.stderr
 
 
 @pytest.mark.sanitized
@@ -173,29 +158,6 @@ def test_restore_into_a_live_cluster_changes_no_stream_and_no_later_version(
     for cluster in (original, restored):
         (total,) = cluster.run_json("viewings", "totals")
         assert (total["title"], total["stream_count"]) == ("film", 1) and 0 < total["watched_s"] <= 17
-
-
-def encode_field(number: int, value: int | bytes, is_fixed: bool = False) -> bytes:
-    """Returns one field in the wire format of Protocol Buffers."""
-
-    def encode_varint(integer: int) -> bytes:
-        return bytes([integer]) if integer < 128 else bytes([integer & 127 | 128]) + encode_varint(integer >> 7)
-
-    if isinstance(value, bytes):
-        return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
-    return encode_varint(number << 3 | is_fixed) + (value.to_bytes(8, "little") if is_fixed else encode_varint(value))
-
-
-def store_old_streams(cluster: LocalCluster, stream_ids: list[int], age_s: float) -> int:
-    """Stores stopped streams of "film" at 6 s, each with its id as its account."""
-    time_ms = int(1000 * (time.time() - age_s))
-    batch = encode_field(1, encode_field(1, 7, is_fixed=True) + encode_field(2, b"film"))
-    for stream_id in stream_ids:
-        ticket = encode_field(1, stream_id, is_fixed=True) + encode_field(2, 1000 * time_ms)
-        ticket += encode_field(5, str(stream_id).encode()) + encode_field(6, 7, is_fixed=True)
-        batch += encode_field(2, encode_field(1, ticket) + encode_field(4, 6_100_000) + encode_field(9, time_ms))
-    body = {"batch": base64.b64encode(batch).decode(), "import_id": 1 << 52, "is_for_shards": False}
-    return int(cluster.request("POST", "/v1/positions", body).json["restored_count"])
 
 
 def test_every_archived_position_is_copied_across_pages(
@@ -320,14 +282,6 @@ def test_pruning_frees_space_without_a_backup(original: LocalCluster, make_film:
     (tmp_path / "moved").rename(title_file)
     assert original.run_json("backup", location, "--keep", 1, "--prune-only")["deleted_bytes"] > 1e6
     assert list(location.glob("titles/*")) == [title_file] and len(list(location.glob("snapshots/*"))) == 1
-
-
-def write_s3_config(path: Path, minio: MinioServer, port: int) -> Path:
-    path.write_text(
-        f'endpoint = "http://127.0.0.1:{port}"\naccess_key_id = "{minio.access_key_id}"\n'
-        f'secret_access_key = "{minio.secret_access_key}"\n'
-    )
-    return path
 
 
 @pytest.mark.isolated
