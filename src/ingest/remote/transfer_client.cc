@@ -159,8 +159,9 @@ int TransferClient::AttemptRequest(void* handle, const TransferRequest& request,
   const char* redirect_url = nullptr;
   curl_easy_getinfo(handle, CURLINFO_REDIRECT_URL, &redirect_url);
   if (redirect_url != nullptr) response.redirect_url = redirect_url;
+  // libcurl 7.88 gives an empty value as a carriage return.
   for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;)
-    response.headers[absl::AsciiStrToLower(header->name)] = header->value;
+    response.headers[absl::AsciiStrToLower(header->name)] = std::string(absl::StripAsciiWhitespace(header->value));
   return sink.is_cut_off ? CURLE_OK : code;
 }
 
