@@ -156,7 +156,8 @@ def test_stored_accounts_move_to_their_shards(
     wait_until(lambda: all(group["redundancy"] == "full" for group in cluster.get_status()["groups"]), "recovery")
     assert backend.call("POST", expected.open_link_stream_id, "resume").status == 403
     for stream_id, request in expected.requests_by_stream_id.items():
-        assert backend.admit(**request).json["stream_id"] == stream_id
+        fields = {name: value for name, value in request.items() if value != ""}  # 0.3.0 took "" for no account.
+        assert backend.admit(**fields).json["stream_id"] == stream_id
 
 
 @pytest.mark.parametrize("catalog_source", ["etcd", "nodes"])
