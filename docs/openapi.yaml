@@ -972,7 +972,9 @@ paths:
     post:
       operationId: removeTracks
       summary: Remove tracks from a title; its admitted viewers keep them
-      description: Fails with `failed_precondition` if another request has changed the title since the base.
+      description: >-
+        Fails with `failed_precondition` if another request has changed the title since the base, and with `unavailable`
+        while a prepared copy would have no video or no audio.
       security: [{ingest: []}]
       requestBody:
         required: true
@@ -992,6 +994,19 @@ paths:
       responses:
         "200":
           description: The version, also for a repeated call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/confirmation:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    post:
+      operationId: confirmTitle
+      summary: Succeed once the nodes have stored the current version and its tracks
+      description: >-
+        Changes nothing. A lookup also shows a change whose request has failed, and which a loss of etcd can undo.
+      security: [{ingest: []}]
+      responses:
+        "200":
+          description: The version that is stored.
           content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/titles/{name}/ingests/{ingest_id}/publish:
@@ -1328,6 +1343,11 @@ components:
       properties:
         title: {$ref: "#/components/schemas/Title"}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaLocation"}}
+        awaits_copies:
+          type: boolean
+          description: >-
+            The cluster is completing a prepared copy. The publication of a new version gets `unavailable` meanwhile;
+            repeat it afterwards.
     BeginIngestRequest:
       type: object
       properties:
