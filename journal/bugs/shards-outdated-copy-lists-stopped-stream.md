@@ -11,8 +11,11 @@ which the list took for the lack of an answer.
 
 **Test.** `MovingStreamTest.ACopyFromBeforeTheMoveDoesNotListAStoppedStreamAsActive` writes such a copy, and got the same entry before the fix.
 
-## What remains
+## While the stream's group is unavailable
 
-In seed 925, after that fix, the list had a stream as `paused` with `is_stale` 63 s after its revocation, while its group was cut off. A lookup at that time, which reads the archive, said `revoked`.
-The copy was from just before another group had been cut off, and that group had since been drained and removed. So a shard's move is the likely source: `StoreImportedRecords` puts a copy that is not final
-into memory without reading the archive. Merging the archived copy there, as deferred writes do, should remove the cause. That has not been tried, and has no test.
+In seed 925, after that fix, the list had a stream as `paused` with `is_stale` 63 s after its revocation, while its group was cut off. I suspected a shard's move. An independent check of recorded histories, by a model, showed that none is needed:
+a holder that is down when a stream ends keeps the earlier copy in memory, while the others archive the final one. The account's revocation then failed too.
+
+**Fix.** A list or a revocation that cannot ask the stream's group reads the archive, which covers every source of such a copy.
+
+**Test.** `ShardCopyTest.AHolderThatHasMissedAStopDoesNotMakeTheStreamActive`.

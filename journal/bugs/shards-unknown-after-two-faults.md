@@ -75,3 +75,8 @@ A model-run reviewer who had written none of the above read the argument, `Shard
 | The key, after etcd is restored from before the mark, and the head-ends have restarted | **Impossible.** The returned group, etcd and the head-ends equal those of a history in which the key is new and the other group has just failed. Refusing the key there would break the promise of isolation after a single fault |
 | The key, after etcd is wiped, as in the expected-failure test | **Only not built.** A wipe is visible, and the mark of the opposite sense would answer `unavailable`. Its cost is keyed starts while a group is down after a wipe. The chosen design already refuses them while a group and etcd are both down, so no promise rules that out |
 | The revocation | **Impossible,** since every copy is destroyed |
+
+## The wipe, in 0.5.0
+
+The mark of the opposite sense is built: a keyed start on one of two groups needs a key in etcd that only a complete copy between the two writes. `TwoGroupOutageTest.AKeyKeepsItsStreamThroughALossOfEtcdToo` was the expected failure.
+It costs that copy after each wipe, and keyed starts while a group is down before it has ended. The restored snapshot remains, as judged above.

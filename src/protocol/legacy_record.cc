@@ -5,6 +5,17 @@
 
 namespace stripecast {
 
+void UpgradeMoveOrigin(proto::StreamRecord& record) {
+  if (!record.viewer().has_move_origin() || !record.origins().empty()) return;
+  const proto::MoveOrigin& origin = record.viewer().move_origin();
+  proto::MoveOrigin::State state =
+      std::max(origin.state(), record.sequence() > 0 ? proto::MoveOrigin::LEFT : proto::MoveOrigin::SERVING);
+  // No owner visits a stopped stream to fence its origin, which would otherwise stay named for 32 days.
+  if (state == proto::MoveOrigin::LEFT && record.released_epoch() >= record.ticket().resume_epoch())
+    state = proto::MoveOrigin::ENDED;
+  AddOrigin(origin.group(), origin.resume_epoch(), state, record);
+}
+
 void UpgradeStreamRecord(proto::StreamRecord& record) {
   if (proto::Ticket::GetReflection()->GetUnknownFields(record.ticket()).empty()) return;
   proto::Ticket& ticket = *record.mutable_ticket();

@@ -29,8 +29,7 @@ auto GetViewerVersion(const proto::StreamRecord& record) {
   const proto::StreamViewer& viewer = record.viewer();
   // The others only break ties, which a repeated write of one resume epoch can cause.
   return std::tuple(viewer.has_ticket_epoch() ? viewer.ticket_epoch() : record.ticket().resume_epoch(),
-                    viewer.start_epoch(), viewer.has_several_holders(), !viewer.is_stopping(),
-                    viewer.move_origin().state());
+                    viewer.start_epoch(), viewer.has_several_holders(), !viewer.is_stopping());
 }
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {

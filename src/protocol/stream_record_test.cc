@@ -73,6 +73,38 @@ TEST(StreamRecordTest, ATicketFromAViewerNeverReplacesWhatAnOwnerWroteAboutThatV
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(StreamRecordTest, EachGroupKeepsItsLatestOriginInEveryMergeOrder) {
+  std::vector records(4, MakeRecord(9, 0, 0, 0));
+  AddOrigin(/*group=*/3, /*resume_epoch=*/2, proto::MoveOrigin::ENDED, records[0]);
+  AddOrigin(/*group=*/3, /*resume_epoch=*/5, proto::MoveOrigin::SERVING, records[1]);
+  AddOrigin(/*group=*/0, /*resume_epoch=*/4, proto::MoveOrigin::ENDED, records[2]);
+  AddOrigin(/*group=*/0, /*resume_epoch=*/4, proto::MoveOrigin::LEFT, records[3]);
+  proto::StreamRecord expected = records[2];
+  *expected.add_origins() = records[1].origins(0);
+  std::vector<size_t> order{0, 1, 2, 3};
+  do {
+    proto::StreamRecord merged;
+    for (const size_t index : order) MergeStreamRecord(records[index], merged);
+    EXPECT_EQ(merged.DebugString(), expected.DebugString());
+    for (const auto& record : records) EXPECT_FALSE(MergeStreamRecord(record, merged));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(StreamRecordTest, TheUpgradeNamesTheOriginOfAnActiveStreamOfVersion040) {
+  proto::StreamRecord active = MakeRecord(9, 1, 2, 30);
+  active.mutable_viewer()->mutable_move_origin()->set_group(3);
+  active.mutable_viewer()->mutable_move_origin()->set_resume_epoch(5);
+  proto::StreamRecord stopped = active;
+  stopped.set_released_epoch(9);
+  for (proto::StreamRecord* record : {&active, &stopped}) {
+    UpgradeMoveOrigin(*record);
+    ASSERT_EQ(record->origins_size(), 1);
+    EXPECT_EQ(record->origins(0).group(), 3);
+  }
+  EXPECT_EQ(active.origins(0).state(), proto::MoveOrigin::LEFT);
+  EXPECT_EQ(stopped.origins(0).state(), proto::MoveOrigin::ENDED);
+}
+
 TEST(StreamRecordTest, TheUpgradeMovesEveryFieldOfALegacyTicket) {
   proto::LegacyTicket legacy;
   legacy.mutable_resume_request()->set_client_id(7);

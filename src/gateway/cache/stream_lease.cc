@@ -22,7 +22,12 @@ StreamLease::StreamLease(std::shared_ptr<GroupClient> group, std::string ticket,
       watch_id_(++group_->last_watch_id_),
       hold_end_time_(hold_end_time) {
   group_->watches_[watch_id_] = this;
-  if (previous != nullptr) unconfirmed_position_ = previous->unconfirmed_position_;
+  if (previous != nullptr) {
+    latest_position_ = previous->latest_position_;
+    // A position that the previous group has confirmed is of no use if that group is lost.
+    const bool has_moved = previous->group_->config().group() != group_->config().group();
+    unconfirmed_position_ = has_moved ? latest_position_ : previous->unconfirmed_position_;
+  }
   for (SlotIndex slot = 0; slot < group_->links_.size(); ++slot) StartWatch(slot);
 }
 
@@ -80,14 +85,20 @@ void StreamLease::HoldStream(TimePoint end_time) {
 
 uint64_t StreamLease::SendPosition(proto::PlayerPosition position, bool is_durable, Duration spare_time) {
   position.set_prefetch_depth(prefetch_depth_);
+  const bool has_position = position.generation() != 0 || position.has_estimate();
+  if (has_position) {
+    latest_position_ = position;
+    latest_position_->clear_id();
+    latest_position_->clear_sample();
+  }
+  if (position.is_stopped()) latest_position_.reset();
   if (is_durable || unstored_position_) {
     position.set_id(++last_position_id_);
     unstored_position_ = position;
     position_refusal_.reset();
     unconfirmed_position_.reset();
-  } else if (position.generation() != 0 || position.has_estimate()) {
-    unconfirmed_position_ = position;
-    unconfirmed_position_->clear_sample();
+  } else if (has_position) {
+    unconfirmed_position_ = latest_position_;
   }
   proto::WatchUpdate update;
   *update.mutable_position() = position;

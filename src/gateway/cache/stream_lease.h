@@ -92,6 +92,8 @@ class StreamLease {
   std::optional<proto::PlayerPosition> unstored_position_;
   // The latest position if it is not durable. No node confirms it, so each new connection gets it again.
   std::optional<proto::PlayerPosition> unconfirmed_position_;
+  // Of this lease or an earlier one. It is absent after a stop, which must not end a later ticket.
+  std::optional<proto::PlayerPosition> latest_position_;
   std::array<uint64_t, kMaxGroupSize> stored_position_ids_{};  // By slot.
 };
 

@@ -97,6 +97,7 @@ Task<> AccountDirectory::CompleteCopiesInTheirGroups(std::vector<proto::StreamRe
 Task<RecordList> AccountDirectory::CompleteCopies(StreamRecordMap records) {
   std::vector<proto::StreamRecord*> incomplete_records;
   for (auto& [id, record] : records) {
+    if (shards_.table() != nullptr && shards_.table()->IsCopyOutdated(record.ticket())) record.set_is_pointer(true);
     if (record.is_pointer() || MayOriginHaveLaterPosition(record)) incomplete_records.push_back(&record);
   }
   co_await CompleteCopiesInTheirGroups(std::move(incomplete_records));
@@ -135,7 +136,11 @@ Task<AccountDirectory::StreamList> AccountDirectory::ListAllStreams(std::string 
 }
 
 Task<RecordList> AccountDirectory::ListActiveStreams(std::string account) {
-  auto streams = co_await ListStreams(std::move(account), /*includes_archive=*/false);
+  auto streams = co_await ListStreams(account, /*includes_archive=*/false);
+  // A holder that has missed a stream's final copy keeps an earlier one in memory, while the others archive theirs.
+  // That matters only if the stream's group cannot correct it.
+  if (streams && std::ranges::any_of(streams->records, &proto::StreamRecord::may_be_stale))
+    streams = co_await ListStreams(account, /*includes_archive=*/true);
   if (!streams) co_return ForwardError(streams);
   std::erase_if(streams->records, std::not_fn(IsStreamActive));
   auto records = co_await ApplyRemainingRevocations(std::move(*streams));
@@ -189,8 +194,10 @@ Task<RecordList> AccountDirectory::RevokeAccess(proto::StreamRecord revocation) 
     if (record && record->is_revoked()) streams[id] = *record;
     const proto::StreamRecord& copy = copies.at(id);
     if (record || record.error().code == ErrorCode::kNotFound || !copy.is_pointer()) continue;
-    result = ForwardError(record);
     registry_.QueueReconciliation(copy, revocation);
+    if (!result) continue;
+    const auto latest = co_await ReadCoveredCopy(copy, revocation);
+    if (!latest || latest->is_pointer()) result = ForwardError(record);
   }
   if (!result) co_return ForwardError(result);
 
@@ -206,23 +213,49 @@ Task<RecordList> AccountDirectory::RevokeAccess(proto::StreamRecord revocation) 
   co_return records;
 }
 
+Task<proto::StreamRecord> AccountDirectory::ReadCoveredCopy(proto::StreamRecord copy, proto::StreamRecord revocation) {
+  auto latest = co_await registry_.ReadStream(copy.ticket(), /*link_id=*/0, kAllWrites);
+  if (!latest) co_return ForwardError(latest);
+  if (!latest->completeness) co_return ForwardError(latest->completeness);
+  if (GetStreamId(latest->record) == GetStreamId(copy)) MergeStreamRecord(latest->record, copy);
+  RevocationSet set;
+  set.AddRecord(revocation);
+  co_return set.CoversTicket(copy.ticket()) ? std::move(copy) : proto::StreamRecord();
+}
+
 Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer) {
   proto::AccessShards request = MakeRevokedStreamSearch(revocation);
   request.mutable_query()->set_includes_archive(true);
   const auto read = co_await shards_.AccessShard(revocation.shard_entry().shard(), std::move(request), kAllWrites);
+  StreamRecordMap copies = SelectCoveredStreams(revocation, *read);
   std::map<GroupIndex, RecordList> unmarked_copies;
-  for (auto& [id, record] : SelectCoveredStreams(revocation, *read)) {
+  for (const auto& [id, record] : copies) {
     if (!record.is_revoked() && !streams.contains(id)) unmarked_copies[record.ticket().group()].push_back(record);
-    record.set_is_revoked(true);
-    if (!record.is_pointer()) streams.try_emplace(id, std::move(record));
   }
   // A stream whose own record is marked stays revoked if the shard is lost. This process may end before an unavailable
   // group returns, so the witness has the revocation until then.
-  const bool needs_witness = std::ranges::any_of(unmarked_copies, [this](const auto& entry) {
-    return !context_.cluster.IsGroupRemoved(entry.first) && !IsGroupWritable(context_.cluster, entry.first);
-  });
+  const bool needs_witness = std::ranges::any_of(
+      unmarked_copies, [this](const auto& entry) { return MayGroupReturn(context_.cluster, entry.first); });
   tasks_.AddTask(MarkRevokedStreams(std::move(unmarked_copies), revocation, needs_witness));
-  if (needs_witness) co_await witness_.StoreRevocation(revocation);
+  std::optional<Task<>> witness_write;
+  if (needs_witness) witness_write = witness_.StoreRevocation(revocation);
+
+  for (auto& [id, record] : copies) {
+    // The shard of a URL that has only resumed a stream gets no further copy once another URL has resumed it.
+    const proto::Ticket& ticket = record.ticket();
+    const uint64_t link_id = revocation.ticket().link_id();
+    if (link_id != 0 && ticket.has_first_link_id() && ticket.first_link_id() != link_id && !streams.contains(id)) {
+      auto latest = co_await ReadCoveredCopy(record, revocation);
+      if (!latest || !latest->has_ticket()) continue;
+      record = std::move(*latest);
+    }
+    record.set_is_revoked(true);
+    if (!record.is_pointer()) streams.try_emplace(id, std::move(record));
+  }
+  if (witness_write) {
+    const Task<>& write = *witness_write;
+    co_await write;
+  }
   timer.StartAfter({});
   co_return {};
 }

@@ -49,6 +49,9 @@ class AccountDirectory {
   Task<StreamList> ListStreams(std::string account, bool includes_archive);
   Task<> CompleteCopiesInTheirGroups(std::vector<proto::StreamRecord*> records);
   Task<> CompleteCopiesInGroup(GroupIndex group, std::vector<proto::StreamRecord*> records);
+  // Returns the latest copy of a stream whose `copy` in the shard of `revocation` may be outdated. It is empty if
+  // `revocation` does not cover it.
+  Task<proto::StreamRecord> ReadCoveredCopy(proto::StreamRecord copy, proto::StreamRecord revocation);
   // Adds the streams, archived ones too, that `revocation` covers to `streams`, and then makes `timer` expire.
   Task<> AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer);
   // Writes `revocation` into the streams' own records, and then deletes the witness's copy if `is_witnessed`.

@@ -27,6 +27,10 @@ std::vector<GroupIndex> ListGroups(const ClusterView& cluster) {
   return {indexes.begin(), indexes.end()};
 }
 
+StreamId GetReleaseId(const proto::GroupConfig& config) {
+  return DeriveRecordId(fmt::format("release of shards {}", config.group_id()));
+}
+
 // Before the first map, each group had all revocations once it had stored its import mark. The first group needed none.
 bool WereLegacyRevocationsLost(const ClusterView& cluster, const StreamRecordMap& revocations) {
   const auto is_abandoned_predecessor = [&cluster](const proto::GroupEntry& entry) {
@@ -61,12 +65,13 @@ Result<> ShardBalancer::CheckGroups() const {
   return {};
 }
 
-Result<> ShardBalancer::CheckRemoval() const {
+Result<> ShardBalancer::CheckRemoval() {
   const GroupIndex group = quorum_.fence().group();
   // The last group takes no shards with it, since its removal is refused.
   if (context_.cluster.GetGroups().size() == 1) return {};
   if (shards_.table() != nullptr && !shards_.table()->HasMember(group) && (!IsLeader() || IsSettled())) return {};
   if (auto checked = CheckGroups(); !checked) return checked;
+  if (shards_.table() != nullptr && release_requests_.running_count() == 0) release_requests_.AddTask(RequestRelease());
   for (const auto& [index, view] : context_.cluster.GetGroups()) {
     if (view.GetFaultySlots() == 0) continue;
     return MakeError(ErrorCode::kUnavailable,
@@ -77,12 +82,47 @@ Result<> ShardBalancer::CheckRemoval() const {
                    kPositionCopyPhrase);
 }
 
+Task<> ShardBalancer::RequestRelease() {
+  const GroupIndex group = quorum_.fence().group();
+  proto::ShardMap map;
+  map.set_version(shards_.table()->map().version());
+  proto::AccessShards request;
+  *request.add_records() =
+      MakeMapRecord(GetReleaseId(context_.cluster.FindGroup(group)->config), map, context_.loop.GetWallTime());
+  // The next CheckRemoval repeats a request that has failed.
+  co_await shards_.AccessGroup(group, std::move(request));
+  co_return {};
+}
+
+Task<std::vector<GroupIndex>> ShardBalancer::ListReleasedGroups() {
+  std::vector<GroupIndex> groups;
+  const std::shared_ptr<const ShardTable> table = shards_.table();
+  if (table == nullptr) co_return groups;
+  for (const GroupIndex group : ListIntendedMembers(context_.cluster, table->map())) {
+    const GroupView* view = context_.cluster.FindGroup(group);
+    if (view == nullptr || !view->config.is_draining() || !IsGroupAvailable(context_.cluster, group)) continue;
+    const StreamId id = GetReleaseId(view->config);
+    proto::AccessShards request;
+    request.add_resident_ids(std::to_underlying(id));
+    auto read = co_await shards_.AccessGroup(group, std::move(request));
+    if (read && read->records[id].shard_map().version() == table->map().version()) groups.push_back(group);
+  }
+  co_return groups;
+}
+
 Task<> ShardBalancer::FollowGroups() {
   TimePoint lag_check_time = context_.loop.Now();
   for (Duration delay = kCheckInterval;;) {
     co_await SleepFor(context_.loop, delay);
     Result<> result;
-    if (IsLeader() && !IsSettled() && CheckGroups()) result = co_await BalanceShards(/*needs_new_move=*/false);
+    bool needs_move = IsLeader() && !IsSettled();
+    if (IsLeader() && IsSettled()) {
+      const auto released_groups = co_await ListReleasedGroups();
+      const proto::ShardMap& map = shards_.table()->map();
+      needs_move = !released_groups->empty() &&
+                   !std::ranges::equal(map.groups(), ListIntendedMembers(context_.cluster, map, *released_groups));
+    }
+    if (needs_move && CheckGroups()) result = co_await BalanceShards(/*needs_new_move=*/false);
     if (context_.loop.Now() >= lag_check_time && IsLeader() && IsSettled() && shards_.table()->HasTwoMembers() &&
         CheckGroups()) {
       result = co_await UpdateLaggingGroups();
@@ -94,7 +134,7 @@ Task<> ShardBalancer::FollowGroups() {
 
 Task<> ShardBalancer::UpdateLaggingGroups() {
   auto marks = co_await witness_.ReadLagMarks();
-  if (!marks || marks->entries.empty()) co_return {};
+  if (!marks || (marks->is_complete && marks->marks.entries.empty())) co_return {};
   const Result<> moved = co_await BalanceShards(/*needs_new_move=*/true);
   if (!moved) co_return moved;
   co_return co_await witness_.ClearLagMarks(std::move(*marks));
@@ -106,16 +146,17 @@ Task<> ShardBalancer::BalanceShards(bool needs_new_move) {
   if (!stored) co_return ForwardError(stored);
   shards_.AdoptMap(stored->shard_map());
   Result<> result = co_await AccessAllGroups(proto::AccessShards());
+  const auto released_groups = co_await ListReleasedGroups();
   if (result) result = CheckGroups();
   const std::shared_ptr<const ShardTable> table = shards_.table();
-  const std::vector<GroupIndex> members = ListIntendedMembers(context_.cluster);
+  proto::ShardMap map = table == nullptr ? proto::ShardMap() : table->map();
+  const std::vector<GroupIndex> members = ListIntendedMembers(context_.cluster, map, *released_groups);
   const bool needs_rebuild =
       table == nullptr || (table->HasLostShards(context_.cluster) && !table->map().is_rebuilding());
   if (result) result = co_await SpreadGlobalRevocations(table.get());
   if (!result) co_return result;
 
   // 2. Begin a move, or continue the present one.
-  proto::ShardMap map = table == nullptr ? proto::ShardMap() : table->map();
   const bool needs_move = map.next_groups().empty() && (needs_new_move || !std::ranges::equal(map.groups(), members));
   if (needs_new_move && !needs_move) co_return MakeError(ErrorCode::kUnavailable, "an earlier move is unfinished");
   if (needs_move) map.mutable_next_groups()->Add(members.begin(), members.end());
@@ -126,6 +167,7 @@ Task<> ShardBalancer::BalanceShards(bool needs_new_move) {
 
   // 3. End it.
   result = co_await WaitForMovers(map.version());
+  if (result) result = co_await RecordLoss(map);
   if (!result) co_return result;
   map.mutable_groups()->Swap(map.mutable_next_groups());
   map.clear_next_groups();
@@ -133,6 +175,32 @@ Task<> ShardBalancer::BalanceShards(bool needs_new_move) {
   result = co_await PublishMap(MakeSuccessor(map));
   if (result) spdlog::info("the account shards are now in {} groups", map.groups_size());
   co_return result;
+}
+
+Task<> ShardBalancer::RecordLoss(proto::ShardMap& map) {
+  const ClusterView& cluster = context_.cluster;
+  const bool has_lost_member = shards_.table()->HasLostMember(cluster);
+  Result<bool> has_lost_writes = shards_.table()->HasLostShards(cluster);
+  if (has_lost_member) {
+    const GroupIndex survivor = map.groups(cluster.IsGroupRemoved(map.groups(0)) ? 1 : 0);
+    has_lost_writes = co_await witness_.HasLagMark(survivor);
+  }
+  if (!has_lost_writes) co_return ForwardError(has_lost_writes);
+  if (*has_lost_writes) {
+    spdlog::warn("abandoned groups had the only copies of some writes; the positions of their streams may be stale");
+    proto::ShardMap::Loss& loss = *map.add_losses();
+    *loss.mutable_members() = map.groups();
+    for (const proto::GroupEntry& entry : cluster.GetCatalogStamp().groups()) {
+      if (entry.is_abandoned()) loss.add_abandoned_groups(entry.group());
+    }
+  }
+  if (!has_lost_member) co_return {};
+  const auto revocations = co_await witness_.ReadRevocations();
+  if (!revocations) co_return ForwardError(revocations);
+  proto::AccessShards request;
+  request.set_durability(proto::AccessShards::SYNCED);
+  request.mutable_records()->Add(revocations->begin(), revocations->end());
+  co_return co_await AccessAllGroups(std::move(request));
 }
 
 Task<> ShardBalancer::SpreadGlobalRevocations(const ShardTable* table) {

@@ -18,8 +18,9 @@ class ShardBalancer {
   ShardBalancer(StreamContext context, ShardClient& shards, ShardWitness& witness, PositionQuorum& quorum)
       : context_(context), shards_(shards), witness_(witness), quorum_(quorum) {}
 
-  // Succeeds if the shards no longer need the group. The error has kPositionCopyPhrase while a move makes progress.
-  [[nodiscard]] Result<> CheckRemoval() const;
+  // Succeeds if the shards no longer need the group, and otherwise makes them leave it. The error has
+  // kPositionCopyPhrase while a move makes progress.
+  [[nodiscard]] Result<> CheckRemoval();
 
  private:
   [[nodiscard]] bool IsLeader() const;
@@ -31,6 +32,13 @@ class ShardBalancer {
   Task<> BalanceShards(bool needs_new_move);
   // Copies the records to the groups that the witness marks as lagging, and clears the marks.
   Task<> UpdateLaggingGroups();
+  // Stores in this group that the shards should leave it with the successor of the present map.
+  Task<> RequestRelease();
+  // Returns the draining members that have stored such a request for the present map.
+  Task<std::vector<GroupIndex>> ListReleasedGroups();
+  // Call it before the end of the move of `map`. If abandoned members may have had the only copies of some writes, it
+  // adds that to the losses of `map`. One of two members also gets the revoked streams that the witness has.
+  Task<> RecordLoss(proto::ShardMap& map);
   // Gives every group the revocations that have no shard. If others were lost under `table`, it adds those of
   // the witness, and revokes all links.
   Task<> SpreadGlobalRevocations(const ShardTable* table);
@@ -45,6 +53,7 @@ class ShardBalancer {
   ShardWitness& witness_;
   PositionQuorum& quorum_;
   std::shared_ptr<const ShardTable> published_table_;
+  TaskGroup release_requests_;
   Task<> task_ = FollowGroups();
 };
 

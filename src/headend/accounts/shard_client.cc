@@ -36,6 +36,7 @@ ShardConsistency ClassifyRead(ErasureScheme scheme, const QuorumRead& read) {
 
 std::string DescribeMissingMap(const ShardTable* table) {
   if (table == nullptr) return "this head-end has not read the shard map; the first one needs every group";
+  if (!table->map().is_rebuilding()) return "the account shards are leaving an abandoned group, which needs etcd";
   return "the account shards are being built from the groups' positions, which needs every group";
 }
 
@@ -62,7 +63,7 @@ ShardClient::ShardClient(StreamContext context) : context_(context) {}
 
 bool ShardClient::IsBalanced() const {
   return table_ != nullptr && !table_->IsMoving() &&
-         std::ranges::equal(table_->map().groups(), ListIntendedMembers(context_.cluster));
+         std::ranges::equal(table_->map().groups(), ListIntendedMembers(context_.cluster, table_->map()));
 }
 
 void ShardClient::AdoptMap(const proto::ShardMap& map) {
@@ -89,7 +90,7 @@ Task<> ShardClient::PollMap() {
 Task<> ShardClient::WaitForMap(ShardConsistency consistency) {
   const TimePoint deadline = context_.loop.Now() + kMapTimeout;
   const auto is_usable = [&] {
-    return table_ != nullptr && (consistency < kAllWrites || !table_->map().is_rebuilding());
+    return table_ != nullptr && (consistency < kAllWrites || !table_->MayLackWrites(context_.cluster));
   };
   while (!is_usable() && context_.loop.Now() < deadline) co_await SleepFor(context_.loop, kMapCheckInterval);
   co_return {};
@@ -182,7 +183,8 @@ Task<ShardRead> ShardClient::AccessHolders(const ShardTable& table, ShardIndex s
   // A revocation goes to every holder, so that it outlasts a restore of one from snapshots.
   const bool is_revocation = std::ranges::any_of(request.records(), &proto::StreamRecord::is_revoked);
   call_groups(is_revocation ? table.ListHolders(shard) : table.ChooseQuorum(context_.cluster, shard));
-  const ShardConsistency attainable = table.map().is_rebuilding() ? std::min(consistency, kRevocations) : consistency;
+  const ShardConsistency attainable =
+      table.MayLackWrites(context_.cluster) ? std::min(consistency, kRevocations) : consistency;
   while (true) {
     result.consistency = table.EvaluateAnswers(context_.cluster, shard, answers);
     const bool is_sufficient = result.consistency >= attainable;
@@ -191,7 +193,9 @@ Task<ShardRead> ShardClient::AccessHolders(const ShardTable& table, ShardIndex s
     const auto event = CallAsync([&on_event](Callback<> resume) { on_event = std::move(resume); });
     co_await event;
   }
-  if (table.map().is_rebuilding() && result.consistency >= attainable) result.cause = DescribeMissingMap(&table);
+  if (table.MayLackWrites(context_.cluster) && result.consistency >= attainable)
+    result.cause = DescribeMissingMap(&table);
+  result.is_replicated = table.IsReplicated(context_.cluster, shard, std::move(answers));
   co_return result;
 }
 

@@ -16,6 +16,7 @@ struct ShardRead {
   ShardConsistency consistency = ShardConsistency::kCurrent;
   std::string cause;            // Of a consistency below the requested one.
   HolderList answering_groups;  // Only for one shard.
+  bool is_replicated = true;    // See ShardTable::IsReplicated.
 };
 
 // A head-end's access to the account shards. It calls the holders' nodes directly, so it needs no owner and no etcd.

@@ -47,6 +47,8 @@ proto::StreamRecord MakeShardEntry(proto::StreamRecord record, ShardIndex shard,
   record.clear_may_be_stale();
   record.clear_is_pointer();
   record.clear_limit_ballot();
+  record.clear_final_copy_epoch();
+  record.clear_has_revoked_copy();
   return record;
 }
 

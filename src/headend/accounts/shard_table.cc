@@ -56,6 +56,21 @@ bool ShardTable::HasMember(GroupIndex group) const {
 
 bool ShardTable::HasLostShards(const ClusterView& cluster) const { return HasLostQuorum(cluster, map_.groups()); }
 
+bool ShardTable::HasLostMember(const ClusterView& cluster) const {
+  return map_.groups_size() == 2 && CountRemovedGroups(cluster, map_.groups()) == 1;
+}
+
+bool ShardTable::IsCopyOutdated(const proto::Ticket& ticket) const {
+  return std::ranges::any_of(map_.losses(), [&ticket](const proto::ShardMap::Loss& loss) {
+    const auto has_survived = [&loss](GroupIndex group) {
+      return std::ranges::count(loss.abandoned_groups(), group) == 0;
+    };
+    if (has_survived(ticket.group())) return false;
+    const HolderList holders = RankHolders(loss.members(), GetStreamShard(StreamId{ticket.stream_id()}));
+    return std::cmp_less(std::ranges::count_if(holders, has_survived), kHolderQuorum);
+  });
+}
+
 HolderList ShardTable::ListHolders(ShardIndex shard) const {
   HolderList holders = holders_[shard].present;
   for (const GroupIndex group : holders_[shard].next) AddHolder(group, holders);
@@ -93,9 +108,9 @@ ShardConsistency ShardTable::EvaluateAnswers(const ClusterView& cluster, ShardIn
   const Holders& holders = holders_[shard];
   const bool has_holder = CountRemovedGroups(cluster, ListHolders(shard)) < ListHolders(shard).size();
   if (!has_holder || (!map_.is_rebuilding() && HasLostQuorum(cluster, holders.present))) return kNone;
+  const bool may_lack_writes = MayLackWrites(cluster);
   for (const ShardConsistency consistency : {kCurrent, kAllWrites, kRevocations, kAvailable}) {
-    if ((consistency < kAllWrites || !map_.is_rebuilding()) &&
-        HasQuorum(cluster, holders.present, answers, consistency) &&
+    if ((consistency < kAllWrites || !may_lack_writes) && HasQuorum(cluster, holders.present, answers, consistency) &&
         HasQuorum(cluster, holders.next, answers, consistency)) {
       return consistency;
     }
@@ -103,12 +118,31 @@ ShardConsistency ShardTable::EvaluateAnswers(const ClusterView& cluster, ShardIn
   return kNone;
 }
 
-std::vector<GroupIndex> ListIntendedMembers(const ClusterView& cluster) {
+bool ShardTable::IsReplicated(const ClusterView& cluster, ShardIndex shard, HolderAnswers answers) const {
+  using enum ShardConsistency;
+  // Nodes that have not caught up store a record like any others.
+  for (auto& [group, consistency] : answers) consistency = consistency == kNone ? kNone : kAllWrites;
+  return EvaluateAnswers(cluster, shard, answers) != kNone &&
+         HasQuorum(cluster, holders_[shard].present, answers, kAllWrites) &&
+         HasQuorum(cluster, holders_[shard].next, answers, kAllWrites);
+}
+
+std::vector<GroupIndex> ListIntendedMembers(const ClusterView& cluster, const proto::ShardMap& map,
+                                            const std::vector<GroupIndex>& released_groups) {
   std::vector<GroupIndex> members;
   for (const auto& [index, group] : cluster.GetGroups()) {
     if (!group.config.is_draining()) members.push_back(index);
   }
+  // Groups are removed in ascending order.
+  for (const auto& [index, group] : cluster.GetGroups() | std::views::reverse) {
+    const bool is_member = map.groups().empty() || std::ranges::binary_search(map.groups(), index);
+    if (members.size() < kHolderCount && group.config.is_draining() && is_member &&
+        std::ranges::count(released_groups, index) == 0) {
+      members.push_back(index);
+    }
+  }
   if (members.empty() && !cluster.GetGroups().empty()) members.push_back(cluster.GetGroups().rbegin()->first);
+  std::ranges::sort(members);
   return members;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -37,6 +38,15 @@ class ShardTable {
   // Returns whether so many members were removed before their move that acknowledged records may be lost.
   [[nodiscard]] bool HasLostShards(const ClusterView& cluster) const;
 
+  // Returns whether one of two members was removed before its move. The other may lack what that one has stored alone.
+  [[nodiscard]] bool HasLostMember(const ClusterView& cluster) const;
+  // Returns whether no answers have kAllWrites until the present or the next move has ended.
+  [[nodiscard]] bool MayLackWrites(const ClusterView& cluster) const {
+    return map_.is_rebuilding() || HasLostMember(cluster);
+  }
+  // Returns whether the shard's copy of the stream with `ticket` is not final even if it says so; see ShardMap.losses.
+  [[nodiscard]] bool IsCopyOutdated(const proto::Ticket& ticket) const;
+
   // Returns the present and the next holders of `shard`.
   [[nodiscard]] HolderList ListHolders(ShardIndex shard) const;
   // Returns the available holders that a request asks first: a quorum, or all of fewer than three.
@@ -45,6 +55,8 @@ class ShardTable {
   [[nodiscard]] HolderList ListMoveTargets(GroupIndex source, ShardIndex shard) const;
   [[nodiscard]] ShardConsistency EvaluateAnswers(const ClusterView& cluster, ShardIndex shard,
                                                  const HolderAnswers& answers) const;
+  // Returns whether so many holders have stored the records of a request that one has them after the loss of any group.
+  [[nodiscard]] bool IsReplicated(const ClusterView& cluster, ShardIndex shard, HolderAnswers answers) const;
 
  private:
   struct Holders {
@@ -56,12 +68,18 @@ class ShardTable {
   std::vector<Holders> holders_;  // By shard.
 };
 
-// Returns the groups that should hold the shards: those that are not draining, or else the one that is removed last.
-std::vector<GroupIndex> ListIntendedMembers(const ClusterView& cluster);
+// Returns the groups that should hold the shards after `map`: those that are not draining. While they are fewer than a
+// shard's holders, draining members stay too, except `released_groups`, whose removal has begun.
+std::vector<GroupIndex> ListIntendedMembers(const ClusterView& cluster, const proto::ShardMap& map,
+                                            const std::vector<GroupIndex>& released_groups = {});
 
 // Returns whether `group` exists, and the reports show a read quorum of its nodes.
 bool IsGroupAvailable(const ClusterView& cluster, GroupIndex group);
 // The same with a write quorum too, which is the larger one in a group of four or five.
 bool IsGroupWritable(const ClusterView& cluster, GroupIndex group);
+// Returns whether `group` is neither writable nor removed.
+inline bool MayGroupReturn(const ClusterView& cluster, GroupIndex group) {
+  return !IsGroupWritable(cluster, group) && !cluster.IsGroupRemoved(group);
+}
 
 }  // namespace stripecast

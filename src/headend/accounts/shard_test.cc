@@ -1,73 +1,11 @@
-#include <gtest/gtest-spi.h>
-
-#include "headend/accounts/account_test_fixture.h"
 #include "headend/accounts/shard_entry.h"
 #include "headend/accounts/shard_table.h"
+#include "headend/accounts/shard_test_fixture.h"
 #include "headend/accounts/shard_witness.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
 namespace {
-
-// Three groups, so each holds every shard. Group 0 serves the title.
-class ShardTest : public AccountTest {
- protected:
-  void SetUp() override {
-    AccountTest::SetUp();
-    catalog.title.mutable_versions(0)->mutable_renditions(0)->set_data_bytes(30'000'000);
-    FormGroup(2);
-  }
-
-  void FormGroup(GroupIndex group, bool informs_other = true) {
-    AddGroup(group);
-    catalog.title.mutable_replicas(static_cast<int>(group))->set_state(proto::REPLICA_STATE_RETIRING);
-    SetOwner(group, 0, informs_other);
-    world.RunFor(2s);
-  }
-  // Pauses or continues the nodes of `group`, and shows that in the head-ends' views.
-  void SetGroupDown(GroupIndex group, bool is_down) {
-    SetGroupPaused(group, is_down);
-    for (auto& headend : headends) headend->groups.at(group).unreachable_slots = is_down ? kAllSlots : 0;
-  }
-  // A running node needs over four hours for that. One with an empty disk stores them there when it copies them.
-  void MoveOldRecordsToBucketFiles(GroupIndex group) {
-    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
-      std::optional<TestNode>& node = nodes[group][slot];
-      node->process.CutPower();
-      SimulatedFileSystem& disk = node->process.host().file_system = SimulatedFileSystem();
-      node.emplace(world, keys, configs[group], slot);
-      ASSERT_TRUE(world.RunUntil([&] { return node->positions->HasCopiedRecords(); }));
-      world.RunFor(2s);
-      const auto is_bucket_file = [](const FileInfo& file) { return file.name.starts_with("bucket"); };
-      ASSERT_TRUE(std::ranges::any_of(disk.ListDirectory("positions").value(), is_bucket_file));
-    }
-  }
-  Result<Admission> AdmitForAccount(const std::string& account, const std::string& idempotency_key = "") {
-    const AdmissionRequest request{.title = "film", .account = account, .idempotency_key = idempotency_key};
-    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
-  }
-  // Returns a stream whose copy is final.
-  Admission WatchAndStop(const std::string& account, Duration position) {
-    const Admission admission = AdmitForAccount(account).value();
-    ReportPosition(admission, {.media_time = position, .is_closed = true});
-    world.RunFor(1500ms);
-    return admission;
-  }
-  Json ListPositions(const std::string& account = "customer") {
-    return SendRequest({.target = fmt::format("/v1/accounts/{}/positions", account)}).value().at("streams");
-  }
-  Result<Admission> ResumeAtStalePosition(const Admission& admission) {
-    return world.Await<Admission>(
-        [&](auto done) { api.ResumeStreamAs(admission.stream_id, {.allows_stale_position = true}, done); });
-  }
-  size_t CountWitnessKeys() { return database.ReadRange(MakePrefixRange("shards/"))->entries.size(); }
-  void ExpectPosition(const std::string& account, Duration position, bool is_stale = false) {
-    const Json streams = ListPositions(account);
-    ASSERT_EQ(streams.size(), 1) << account;
-    EXPECT_EQ(streams[0].at("position_s"), ToSeconds(position)) << account;
-    EXPECT_EQ(streams[0].at("is_stale"), is_stale) << account;
-  }
-};
 
 TEST(ShardTableTest, AnAddedGroupTakesAnEvenShareAndNoOtherCopyMoves) {
   proto::ShardMap map;
@@ -403,7 +341,10 @@ TEST_F(MovingStreamTest, TheViewerSuppliesASeekThatIsLostWithTheOldGroup) {
   SeekDuringMove();
   SetGroupDown(0, true);
   const Json renewal = {{"resume_epoch", ReadTicket(admission_).resume_epoch()}, {"position_s", 20}};
-  ASSERT_TRUE(SendStreamRequest("POST", "/renew", renewal));
+  const Json grant = SendStreamRequest("POST", "/renew", renewal).value();
+  // If the response is lost, the viewer may still report to the old group.
+  ExpectPosition(account_, 20s, /*is_stale=*/true);
+  ReportPosition({.ticket = grant.at("ticket")}, {.generation = 2, .media_time = 20s});
   ExpectExactPosition(20s);
 }
 
@@ -445,7 +386,7 @@ class TwoGroupOutageTest : public ShardTest {
     world.RunFor(5s);
     SetGroupDown(1, true);
     ReportPosition(AdmitForAccount("customer", "order-1").value(), {.media_time = 90s, .is_closed = true});
-    world.RunFor(6min);  // The owner has stopped repeating the copy.
+    world.RunFor(6min);
   }
   // Both groups are available for `healthy_duration` between their outages.
   void SwapOutages(Duration healthy_duration) {
@@ -495,12 +436,13 @@ TEST_F(TwoGroupOutageTest, AnAbandonmentEndsTheRefusalOfKeys) {
   EXPECT_TRUE(AdmitForAccount("other", "order-2"));
 }
 
-// No running process and no available disk then differs from a history in which the key was never used.
-TEST_F(TwoGroupOutageTest, ExpectedFailureAKeyKeepsItsStreamThroughALossOfEtcdToo) {
+TEST_F(TwoGroupOutageTest, AKeyKeepsItsStreamThroughALossOfEtcdToo) {
   database = MemoryDatabase();
   SwapOutages(0s);
-  const bool has_second_stream = RepeatKey() == ErrorCode{};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_stream), "has_second_stream");
+  EXPECT_EQ(RepeatKey(), ErrorCode::kUnavailable);
+  ExpectFirstStreamAfterTheOutages();
+  SetGroupDown(0, true);
+  EXPECT_TRUE(AdmitForAccount("other", "order-2"));
 }
 
 // The title is replaced after the first attempt of a resume, whose response is lost, and whose reservation then ends.
@@ -554,6 +496,8 @@ TEST_F(ShardTest, OneOfTwoRemainingGroupsHasTheRevocationsThatItMissedAsOneOfThr
   ASSERT_TRUE(RevokeLink(link));
   for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[1][slot].emplace(world, keys, configs[1], slot);
   SetDraining(2);
+  std::ignore = headends[0]->check_removal(2);
+  world.RunFor(2s);
   SetGroupDown(0, true);
   EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
 }

@@ -8,6 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr const char* kLagPrefix = "shards/lagging/";
+constexpr const char* kCompletenessKey = "has-shard-lag-marks";
 constexpr const char* kRevocationPrefix = "shards/revocations/";
 constexpr Duration kExpiryCheckInterval = 6h;
 
@@ -27,6 +28,7 @@ Task<> ShardWitness::Commit(Transaction transaction) {
 
 Task<> ShardWitness::MarkLaggingGroups(HolderList answering_groups, HolderList missing_groups) {
   Transaction transaction;
+  if (!answering_groups.empty()) transaction.conditions.push_back({kCompletenessKey, std::string("1")});
   for (const GroupIndex group : answering_groups) transaction.conditions.push_back({GetLagKey(group), Revision{0}});
   for (const GroupIndex group : missing_groups) transaction.mutations.push_back({GetLagKey(group), "1"});
   const Result<> committed = co_await Commit(std::move(transaction));
@@ -40,13 +42,29 @@ Task<> ShardWitness::MarkLaggingGroups(HolderList answering_groups, HolderList m
                                  : "etcd cannot record that: " + committed.error().message);
 }
 
-Task<RangeResult> ShardWitness::ReadLagMarks() {
-  return CallAsync<RangeResult>(&KeyValueStore::ReadAllPages, store_, MakePrefixRange(kLagPrefix));
+Task<bool> ShardWitness::HasKey(const std::string& key) {
+  const RangeRequest request{.start_key = key, .end_key = key + '\0'};
+  const auto range = co_await CallAsync<RangeResult>(&KeyValueStore::ReadRange, store_, request);
+  if (!range) co_return ForwardError(range);
+  co_return !range->entries.empty();
 }
 
-Task<> ShardWitness::ClearLagMarks(RangeResult marks) {
+Task<ShardWitness::LagMarks> ShardWitness::ReadLagMarks() {
+  const RangeRequest request = MakePrefixRange(kLagPrefix);
+  auto marks = co_await CallAsync<RangeResult>(&KeyValueStore::ReadAllPages, store_, request);
+  if (!marks) co_return ForwardError(marks);
+  const auto is_complete = co_await HasKey(kCompletenessKey);
+  if (!is_complete) co_return ForwardError(is_complete);
+  co_return LagMarks{std::move(*marks), *is_complete};
+}
+
+Task<bool> ShardWitness::HasLagMark(GroupIndex group) { return HasKey(GetLagKey(group)); }
+
+Task<> ShardWitness::ClearLagMarks(LagMarks marks) {
   Transaction transaction;
-  for (const KeyValue& mark : marks.entries) {
+  // Without the key, no group stores an idempotency key alone, so the copy has covered all of them.
+  if (!marks.is_complete) transaction.mutations.push_back({kCompletenessKey, "1"});
+  for (const KeyValue& mark : marks.marks.entries) {
     transaction.conditions.push_back({mark.key, mark.revision});
     transaction.mutations.push_back({mark.key, std::nullopt});
   }

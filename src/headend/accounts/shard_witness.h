@@ -16,20 +16,30 @@ class ShardWitness {
   // The referents must outlive this object.
   ShardWitness(EventLoop& loop, KeyValueStore& store) : loop_(loop), store_(store) {}
 
-  // Marks `missing_groups` as lacking idempotency keys. Fails if one of `answering_groups` has that mark, so one of two
-  // groups always has every key.
+  struct LagMarks {
+    RangeResult marks;
+    // False after a wipe of etcd, which may have had further marks, and until the first ClearLagMarks.
+    bool is_complete = false;
+  };
+
+  // Marks `missing_groups` as lacking writes. Fails if one of `answering_groups` may have that mark, so if every write
+  // of an idempotency key names the groups that have stored it, one of two groups always has every key.
   Task<> MarkLaggingGroups(HolderList answering_groups, HolderList missing_groups);
-  Task<RangeResult> ReadLagMarks();
-  // Fails if one of `marks` has been written again since it was read.
-  Task<> ClearLagMarks(RangeResult marks);
+  Task<LagMarks> ReadLagMarks();
+  Task<bool> HasLagMark(GroupIndex group);
+  // Call it once each group has the records that the other had when `marks` was read. Fails if one of them has been
+  // written again since.
+  Task<> ClearLagMarks(LagMarks marks);
 
   // Keeps `revocation` until DeleteRevocation or its expiry, because the record of a covered stream lacks it.
+  // It may also be the shard's copy of a revoked stream, which one of two members lacks.
   Task<> StoreRevocation(const proto::StreamRecord& revocation);
   Task<> DeleteRevocation(const proto::StreamRecord& revocation);
   Task<std::vector<proto::StreamRecord>> ReadRevocations();
 
  private:
   Task<> Commit(Transaction transaction);
+  Task<bool> HasKey(const std::string& key);
   Task<> DeleteExpiredRevocations();
 
   EventLoop& loop_;

@@ -2,6 +2,7 @@
 
 #include "headend/accounts/account_streams.h"
 #include "headend/accounts/shard_entry.h"
+#include "headend/streams/move_origin.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
@@ -10,8 +11,7 @@ namespace {
 using enum ShardConsistency;
 
 constexpr Duration kFlushDelay = 500ms;
-// Bounds the queue while a shard is unavailable. A listing repairs a copy that has not become final.
-constexpr Duration kMaxQueueAge = 5min;
+constexpr Duration kLagMarkRetryDelay = 1s;
 constexpr Duration kReconciliationRetryDelay = 1s;
 constexpr Duration kMaxReconciliationRetryDelay = 8s;
 
@@ -29,13 +29,16 @@ void AddRevocationIds(const proto::Ticket& ticket, std::map<ShardIndex, proto::A
 
 }  // namespace
 
+bool IsFinalState(const ClusterView& cluster, const proto::StreamRecord& record) {
+  return !IsStreamActive(record) && ListUnfencedOrigins(cluster, record).empty();
+}
+
 StreamRegistry::StreamRegistry(StreamContext context, ShardClient& shards, ShardWitness& witness, StreamRouter& router)
     : context_(context),
       shards_(shards),
       witness_(witness),
       router_(router),
-      flush_timer_(
-          context.loop.CreateTimer([this] { tasks_.AddTask(WriteCopies(std::exchange(queued_entries_, {}))); })) {}
+      flush_timer_(context.loop.CreateTimer([this] { FlushCopies(); })) {}
 
 Task<ShardRead> StreamRegistry::AccessShards(std::map<ShardIndex, proto::AccessShards> requests,
                                              ShardConsistency consistency) {
@@ -46,6 +49,7 @@ Task<ShardRead> StreamRegistry::AccessShards(std::map<ShardIndex, proto::AccessS
     auto read = co_await call;
     for (const auto& [key, record] : result.records) MergeStreamRecord(record, read->records[key]);
     result.records = std::move(read->records);
+    result.is_replicated &= read->is_replicated && read->consistency != kNone;
     if (read->consistency >= result.consistency) continue;
     result.consistency = read->consistency;
     result.cause = std::move(read->cause);
@@ -81,6 +85,8 @@ Task<StreamRegistry::StreamCopy> StreamRegistry::ReadStream(proto::Ticket ticket
   for (auto& [found_id, record] : RestoreStreamRecords(read->records)) {
     if (found_id == id || (!GetHomeGroup(id) && !copy.record.has_ticket())) copy.record = std::move(record);
   }
+  if (copy.record.has_ticket() && shards_.table()->IsCopyOutdated(copy.record.ticket()))
+    copy.record.set_is_pointer(true);
   co_return copy;
 }
 
@@ -167,19 +173,31 @@ Task<StreamRegistry::Registration> StreamRegistry::RegisterStream(proto::StreamR
     request.set_durability(proto::AccessShards::SYNCED);
   }
   if (is_limited) *requests[GetAccountShard(ticket.account())].mutable_query() = MakeAccountQuery(ticket.account());
-  const auto read = co_await AccessShards(std::move(requests), kAvailable);
+  // A revocation that only one of two members has needs etcd, so it waits for one that is merely slow.
+  const bool awaits_both = record.is_revoked() && shards_.table() != nullptr && shards_.table()->HasTwoMembers() &&
+                           ListUnavailableMembers().empty();
+  const ShardConsistency consistency = awaits_both ? kAllWrites : kAvailable;
+  const auto read = co_await AccessShards(std::move(requests), consistency);
   if (const Result<> checked = read->CheckConsistency(kAvailable); !checked) co_return ForwardError(checked);
+  // The other member has a final copy, which this write outdates. If etcd fails, the stream's next copy marks it.
+  const bool outdates_copy = record.final_copy_epoch() != 0 && !read->is_replicated;
+  if (const HolderList groups = ListUnavailableMembers();
+      outdates_copy && !groups.empty() && context_.cluster.IsMetadataAvailable()) {
+    co_await witness_.MarkLaggingGroups(HolderList(), groups);
+  }
 
   // The answers have the copies as they were before the write.
   StreamRecordMap copies = RestoreStreamRecords(read->records);
   proto::StreamRecord& stored = copies[GetStreamId(record)];
   RevocationSet revocations;
   revocations.AddRecords(read->records);
-  Registration registration{.is_revoked = stored.is_revoked() || revocations.CoversTicket(ticket)};
+  Registration registration{.is_revoked = stored.is_revoked() || revocations.CoversTicket(ticket),
+                            .is_replicated = read->is_replicated};
   if (stored.ticket().resume_epoch() > ticket.resume_epoch()) {
     registration.later_copy = stored;
-  } else if (stored.is_pointer() && stored.ticket().group() != ticket.group()) {
-    QueueReconciliation(stored);
+  } else if (stored.is_pointer() && stored.ticket().group() != ticket.group() &&
+             stored.ticket().resume_epoch() > record.final_copy_epoch()) {
+    registration.earlier_copy = stored;
   }
   stored = record;
   RecordList streams;
@@ -188,28 +206,84 @@ Task<StreamRegistry::Registration> StreamRegistry::RegisterStream(proto::StreamR
   co_return registration;
 }
 
-void StreamRegistry::QueueCopy(const proto::StreamRecord& record) {
-  for (const ShardIndex shard : ListShards(record.ticket())) {
-    const proto::StreamRecord entry = MakeShardEntry(record, shard, /*is_final=*/!IsStreamActive(record));
-    MergeStreamRecord(entry, queued_entries_[GetStreamId(entry)]);
+Task<> StreamRegistry::WitnessRevocation(const proto::StreamRecord& record) {
+  const proto::StreamRecord entry = MakeShardEntry(record, GetStreamShard(GetStreamId(record)));
+  witnessed_keys_.insert(GetStreamId(entry));
+  const Result<> stored = co_await witness_.StoreRevocation(entry);
+  if (stored) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "stream {} is revoked in only one of two groups, and etcd cannot record that: {}; retry",
+                      FormatId(StreamId{entry.shard_entry().stream_id()}), stored.error().message);
+}
+
+std::vector<GroupIndex> StreamRegistry::ListHolders(const proto::Ticket& ticket) const {
+  std::vector<GroupIndex> groups;
+  if (shards_.table() == nullptr) return groups;
+  for (const ShardIndex shard : ListShards(ticket))
+    std::ranges::copy(shards_.table()->ListHolders(shard), std::back_inserter(groups));
+  return groups;
+}
+
+HolderList StreamRegistry::ListUnavailableMembers() const {
+  HolderList groups;
+  if (shards_.table() == nullptr || !shards_.table()->HasTwoMembers()) return groups;
+  const proto::ShardMap& map = shards_.table()->map();
+  std::ranges::copy_if(map.groups_size() == 2 ? map.groups() : map.next_groups(), std::back_inserter(groups),
+                       std::bind_front(MayGroupReturn, std::cref(context_.cluster)));
+  return groups;
+}
+
+Task<> StreamRegistry::MarkLaggingGroups() {
+  while (!lagging_groups_.empty()) {
+    const HolderList groups(lagging_groups_.begin(), lagging_groups_.end());
+    lagging_groups_.clear();
+    const Result<> marked = co_await witness_.MarkLaggingGroups(HolderList(), groups);
+    if (marked) continue;
+    lagging_groups_.insert(groups.begin(), groups.end());
+    co_await SleepFor(context_.loop, kLagMarkRetryDelay);
   }
+  co_return {};
+}
+
+void StreamRegistry::QueueCopy(const proto::StreamRecord& record, Callback<bool> done) {
+  const bool is_final = IsFinalState(context_.cluster, record);
+  CopyBatch& batch = is_final ? final_copies_ : other_copies_;
+  std::set<ShardIndex> shards = ListShards(record.ticket());
+  for (const ShardIndex shard : shards) {
+    const proto::StreamRecord entry = MakeShardEntry(record, shard, is_final);
+    MergeStreamRecord(entry, batch.entries[GetStreamId(entry)]);
+  }
+  if (done) batch.callbacks.emplace_back(std::move(shards), std::move(done));
   if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kFlushDelay);
 }
 
-Task<> StreamRegistry::WriteCopies(StreamRecordMap entries) {
-  const auto written = co_await shards_.WriteRecords(entries, proto::AccessShards::DEFERRED);
+void StreamRegistry::FlushCopies() {
+  if (!final_copies_.entries.empty())
+    tasks_.AddTask(WriteCopies(std::exchange(final_copies_, {}), proto::AccessShards::SYNCED));
+  if (!other_copies_.entries.empty())
+    tasks_.AddTask(WriteCopies(std::exchange(other_copies_, {}), proto::AccessShards::DEFERRED));
+}
+
+Task<> StreamRegistry::WriteCopies(CopyBatch batch, proto::AccessShards::Durability durability) {
+  const auto written = co_await shards_.WriteRecords(batch.entries, durability);
+  const auto is_replicated = [&](ShardIndex shard) {
+    return written->table != nullptr && written->table->IsReplicated(context_.cluster, shard, written->answers);
+  };
+  for (auto& [shards, done] : batch.callbacks) done(std::ranges::all_of(shards, is_replicated));
+  const auto has_stored = [](const auto& answer) { return answer.second != kNone; };
+  for (const GroupIndex group : ListUnavailableMembers()) {
+    const auto answer = written->answers.find(group);
+    if (std::ranges::any_of(written->answers, has_stored) && (answer == written->answers.end() || !has_stored(*answer)))
+      lagging_groups_.insert(group);
+  }
+  if (lag_marks_.running_count() == 0) lag_marks_.AddTask(MarkLaggingGroups());
+
   RevocationSet revocations;
   revocations.AddRecords(written->records);
-  for (const auto& [key, entry] : entries) {
-    if (IsFinalCopy(entry)) {
-      if (written->GetConsistency(context_.cluster, entry.shard_entry().shard()) >= kAvailable ||
-          context_.loop.GetWallTime() - GetUpdateTime(entry) > kMaxQueueAge) {
-        continue;
-      }
-      MergeStreamRecord(entry, queued_entries_[key]);
-      if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kFlushDelay);
-      continue;
-    }
+  for (const auto& [key, entry] : batch.entries) {
+    if (entry.is_revoked() && is_replicated(entry.shard_entry().shard()) && witnessed_keys_.erase(key) > 0)
+      tasks_.AddTask(witness_.DeleteRevocation(entry));
+    if (IsFinalCopy(entry) || entry.is_revoked()) continue;
     const auto stored = written->records.find(key);
     const bool is_superseded =
         stored != written->records.end() &&

@@ -26,11 +26,16 @@ class StreamRegistry {
   struct Registration {
     bool is_revoked = false;
     std::optional<proto::StreamRecord> later_copy;  // A concurrent grant has superseded this one.
-    bool may_exceed_limit = false;                  // The account may have more active streams than a max_streams.
+    // That of an earlier ticket in another group, which may still serve it.
+    std::optional<proto::StreamRecord> earlier_copy;
+    bool is_replicated = false;     // See ShardTable::IsReplicated.
+    bool may_exceed_limit = false;  // The account may have more active streams than a max_streams.
   };
 
   // The referents must outlive this object.
   StreamRegistry(StreamContext context, ShardClient& shards, ShardWitness& witness, StreamRouter& router);
+
+  [[nodiscard]] StreamRouter& router() const { return router_; }
 
   // Reads the revocations that may cover `tickets`. Never fails.
   Task<ShardRead> ReadRevocations(const std::vector<proto::Ticket>& tickets);
@@ -49,8 +54,13 @@ class StreamRegistry {
   // Stores the copy of `record` on its shards' disks.
   Task<Registration> RegisterStream(proto::StreamRecord record);
   // Stores it within a second, in one batch with others, and reconciles the stream if its shard contradicts it.
-  // `record` is from the stream's group, and the copy is final unless it has a reservation.
-  void QueueCopy(const proto::StreamRecord& record);
+  // `record` is from the stream's group, and the copy is final if IsFinalState holds. `done`, which may be empty, gets
+  // ShardTable::IsReplicated. A final copy is then on the holders' disks.
+  void QueueCopy(const proto::StreamRecord& record, Callback<bool> done = nullptr);
+  // Keeps the revocation of `record`, whose registration is not replicated, for the loss of the group that has it.
+  Task<> WitnessRevocation(const proto::StreamRecord& record);
+  // Returns the groups that store the copies of the stream with `ticket`.
+  [[nodiscard]] std::vector<GroupIndex> ListHolders(const proto::Ticket& ticket) const;
 
   // Sends StreamOperation.reconcile to the group of `copy`.
   Task<proto::StreamRecord> ReconcileStream(const proto::StreamRecord& copy, const proto::StreamRecord& revocation);
@@ -64,21 +74,38 @@ class StreamRegistry {
   Task<> ConfirmShardsAreBuilt();
 
  private:
+  struct CopyBatch {
+    StreamRecordMap entries;
+    std::vector<std::pair<std::set<ShardIndex>, Callback<bool>>> callbacks;  // With the shards that each awaits.
+  };
+
   Task<GroupIndex> ChooseCoordinator(StreamId id, const proto::StreamOperation& operation);
   Task<ShardRead> AccessShards(std::map<ShardIndex, proto::AccessShards> requests, ShardConsistency consistency);
   // Sends `request` to both of two members. One suffices only if the witness then marks the other as lagging.
   Task<ShardRead> AccessKeyShard(ShardIndex shard, proto::AccessShards request);
-  Task<> WriteCopies(StreamRecordMap entries);
+  void FlushCopies();
+  Task<> WriteCopies(CopyBatch batch, proto::AccessShards::Durability durability);
+  // Returns those of two members that are unavailable. With more members, no write depends on one alone.
+  [[nodiscard]] HolderList ListUnavailableMembers() const;
+  // Tells the witness about `lagging_groups_`, until that has succeeded for all of them.
+  Task<> MarkLaggingGroups();
   Task<> RetryReconciliation(proto::StreamRecord copy, proto::StreamRecord revocation);
 
   StreamContext context_;
   ShardClient& shards_;
   ShardWitness& witness_;
   StreamRouter& router_;
-  StreamRecordMap queued_entries_;
+  CopyBatch final_copies_;
+  CopyBatch other_copies_;
+  std::set<GroupIndex> lagging_groups_;  // They have missed a copy, and the witness does not know that yet.
+  std::set<StreamId> witnessed_keys_;    // Of the copies that WitnessRevocation has stored.
   std::unique_ptr<Timer> flush_timer_;
   TaskGroup tasks_;
+  TaskGroup lag_marks_;
 };
+
+// Returns whether no group serves a ticket of `record`, which is from the stream's own group.
+bool IsFinalState(const ClusterView& cluster, const proto::StreamRecord& record);
 
 // Returns whether the reports show enough nodes of `group` for `operation`. A group that can only be read still has the
 // exact positions, so only a renewal does without it.

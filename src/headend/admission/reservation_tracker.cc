@@ -9,6 +9,7 @@
 #include "headend/admission/mirror_pricing.h"
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
+#include "io/loop_tasks.h"
 #include "protocol/group_config.h"
 #include "protocol/viewer_state.h"
 
@@ -21,6 +22,9 @@ constexpr Duration kPollRound = 1s;
 constexpr Duration kExpirySlack = 2s;
 constexpr Duration kLeaseDuration = kClaimTimeout - 1s;
 constexpr Duration kRecoveryRetryDelay = 100ms;
+constexpr Duration kCopySearchRetryDelay = 1s;
+// A later search finds only the records of a node that has missed the write of final_copy_epoch.
+constexpr Duration kCopySearchInterval = 10min;
 
 AudioProfile GetAudioProfile(const proto::TitleRecord& title, const proto::Ticket& ticket) {
   const proto::ReplicaRecord* replica =
@@ -121,6 +125,7 @@ void ReservationTracker::RecoverStreams(const Result<StreamRecordMap>& candidate
     if (--unrecovered_count_ > 0) return;
     spdlog::info("recovered {} reservations of group {}", table_.size(), group_);
     is_recovered_ = true;
+    copy_search_ = FindMissingCopies();
     PollNextNode();
   };
   unrecovered_count_ = 1;
@@ -147,11 +152,27 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
         MirrorPricing(context_.catalog, table_.layout()).RecoverPrice(reservation);
         table_.PutReservation(id, reservation);
         table_.RecordConnection(id, record->is_paused());
-        on_change_(id);
       }
+      on_change_(id);
     }
     done({});
   });
+}
+
+// A stream that stops before the recovery has no reservation whose end this owner could notice.
+Task<> ReservationTracker::FindMissingCopies() {
+  proto::FindStreams request;
+  request.set_matches_missing_copies(true);
+  while (true) {
+    auto read = co_await SearchGroup(context_, context_.cluster.FindGroup(group_)->config, request);
+    const bool is_complete = read && read->is_current;
+    if (is_complete) {
+      for (const auto& [id, record] : read->records) on_change_(id);
+    }
+    read = QuorumRead();
+    const Duration delay = is_complete ? kCopySearchInterval : kCopySearchRetryDelay;
+    co_await SleepFor(context_.loop, delay);
+  }
 }
 
 void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
@@ -200,6 +221,7 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
       on_change_(id);
     }
   }
+  for (const uint64_t id : viewers.changed_stream_ids()) on_change_(StreamId{id});
   for (int index = 0; index < viewers.closed_stream_ids_size(); ++index) {
     ReleaseStream(StreamId{viewers.closed_stream_ids(index)}, viewers.closed_epochs(index));
   }

@@ -24,7 +24,7 @@ Reservation MakeReservation(const CatalogView& catalog, const proto::StreamRecor
 class ReservationTracker {
  public:
   // `quorum` and `table` must outlive the tracker. `on_change` runs for each stream whose reservation is recovered or
-  // ends, or whose viewer pauses, seeks or continues.
+  // ends, whose viewer pauses, seeks or continues, or that has ended without its final copy (see NeedsFinalCopy).
   ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table,
                      Callback<StreamId> on_change);
 
@@ -40,6 +40,8 @@ class ReservationTracker {
   void RecoverStreams(const Result<StreamRecordMap>& candidates);
   // Adopts the stream's reservation if a quorum has one; otherwise repairs the nodes that missed its end.
   void ReconcileStream(StreamId id, Completion<> done);
+
+  Task<> FindMissingCopies();
 
   void PollNextNode();
   void HandleViewers(const proto::ViewerList& viewers);
@@ -69,6 +71,7 @@ class ReservationTracker {
   std::set<StreamId> unpaused_ids_;            // The next round releases those that have not been renewed by then.
   Lifetime lifetime_;
   TaskGroup pause_reads_;
+  std::optional<Task<>> copy_search_;
 };
 
 }  // namespace stripecast

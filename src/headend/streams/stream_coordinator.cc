@@ -8,6 +8,7 @@
 #include "headend/admission/replica_choice.h"
 #include "headend/admission/track_choice.h"
 #include "headend/catalog/title_rights.h"
+#include "headend/streams/move_origin.h"
 #include "headend/streams/rights_enforcer.h"
 #include "protocol/title_tracks.h"
 
@@ -34,6 +35,16 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   }
 }
 
+// Returns whether `action` may give a stream that has had a ticket its next one in another group.
+bool MayChangeGroup(StreamAction action) {
+  return action == StreamAction::kReadmit || action == StreamAction::kReplace || action == StreamAction::kMove;
+}
+
+// Makes the group of `ticket` an origin of `record`. Returns false if it is one already.
+bool AddServingOrigin(const proto::Ticket& ticket, proto::StreamRecord& record) {
+  return AddOrigin(ticket.group(), ticket.resume_epoch(), proto::MoveOrigin::SERVING, record);
+}
+
 }  // namespace
 
 StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, StreamRegistry& registry,
@@ -53,7 +64,8 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
   if (operation.has_reserve())
     return tasks_.AddTask(
         ReportCompletion(AcceptReservation(std::move(*operation.mutable_reserve())), std::move(done)));
-  if (operation.has_fence()) return quorum_.WriteRecord(operation.fence(), std::move(done));
+  if (operation.has_fence())
+    return tasks_.AddTask(ReportCompletion(AcceptFence(std::move(*operation.mutable_fence())), std::move(done)));
   const StreamId id{operation.stream_id()};
   const auto [queue, is_new] = queues_.try_emplace(id);
   if (queue->second.size() >= kMaxQueuedOperations) {
@@ -78,6 +90,10 @@ Task<proto::StreamRecord> StreamCoordinator::AcceptReservation(Operation::Reserv
   if (reservation != nullptr && reservation->resume_epoch >= ticket.resume_epoch())
     co_return MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry",
                         FormatId(GetStreamId(record)));
+  // The write of the new ticket ends this group's earlier ones.
+  for (proto::MoveOrigin& origin : *record.mutable_origins()) {
+    if (origin.group() == group_) origin.set_state(proto::MoveOrigin::ENDED);
+  }
   const bool is_first_reservation = reservation == nullptr;
   // Only a new stream lacks it. This owner has read every acknowledged revocation of the title, unlike the sender.
   if (record.viewer().min_revocation_epoch() == 0) {
@@ -167,6 +183,10 @@ Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& ope
   }
   if (!transition) co_return ForwardError(transition);
   Result<proto::StreamRecord> result = std::move(transition->record);
+  if (std::ranges::any_of(transition->actions, MayChangeGroup)) {
+    if (stream.has_final_copy) result->set_final_copy_epoch(record.ticket().resume_epoch());
+    if (result->final_copy_epoch() < record.ticket().resume_epoch()) AddServingOrigin(record.ticket(), *result);
+  }
   for (const StreamAction action : transition->actions) {
     if (result) result = co_await RunAction(action, std::move(*result), transition->may_change_renditions);
   }
@@ -223,6 +243,12 @@ Task<proto::StreamRecord> StreamCoordinator::RegisterGrant(proto::StreamRecord r
   copier_.TrackStream(id);
   const auto registration = co_await registry_.RegisterStream(record);
   if (!registration) co_return ForwardError(registration);
+  // Another group has granted the stream at the same time, with a lower epoch.
+  if (registration->earlier_copy && AddServingOrigin(registration->earlier_copy->ticket(), record)) {
+    const auto written = co_await WriteRecord(record);
+    if (!written) co_return written;
+  }
+  if (!registration->is_replicated) copier_.ScheduleCopy(id);
   if (IsUnderTitleRevocation(context_.catalog, record)) {
     auto revoked = co_await RevokeStream(std::move(record));
     if (!revoked) co_return revoked;
@@ -237,6 +263,7 @@ Task<proto::StreamRecord> StreamCoordinator::RegisterGrant(proto::StreamRecord r
     if (record.ticket().group() != group_) co_await locator_.YieldStream(std::move(record));
     co_return MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry", FormatId(id));
   }
+  if (!ListUnfencedOrigins(context_.cluster, record).empty()) copier_.ScheduleCopy(id);
   if (registration->may_exceed_limit) limiter_.EnforceLimit(record.ticket().account());
   co_return record;
 }
@@ -246,11 +273,14 @@ Task<proto::StreamRecord> StreamCoordinator::RevokeStream(proto::StreamRecord re
   auto written = co_await WriteRecord(record);
   if (!written) co_return written;
   admission_.ReleaseStream(GetStreamId(record), kAnyEpoch);
+  copier_.ScheduleCopy(GetStreamId(record));
   // Without it, the stream could continue from its copy while this group is unavailable.
   const auto registration = co_await registry_.RegisterStream(*written);
   if (!registration) co_return ForwardError(registration);
-  const Result<> fenced = co_await FenceOrigin(*written);
-  if (!fenced) co_return ForwardError(fenced);
+  if (registration->earlier_copy) AddServingOrigin(registration->earlier_copy->ticket(), *written);
+  Result<> result = co_await FenceOrigins(context_, router_, *written);
+  if (result && !registration->is_replicated) result = co_await registry_.WitnessRevocation(*written);
+  if (!result) co_return ForwardError(result);
   if (!registration->later_copy || registration->later_copy->ticket().group() == group_) co_return written;
   // Another group has just granted a ticket. The reconciliation may have to pass this group's queue, and so cannot be
   // awaited.
@@ -258,18 +288,13 @@ Task<proto::StreamRecord> StreamCoordinator::RevokeStream(proto::StreamRecord re
   co_return MakeError(ErrorCode::kUnavailable, "stream {} is moving; retry", FormatId(GetStreamId(record)));
 }
 
-Task<> StreamCoordinator::FenceOrigin(const proto::StreamRecord& record) {
-  const GroupIndex origin = record.viewer().move_origin().group();
-  // The origin's periodic copy has shown it the move by then.
-  const WallTime end_time = WallTime(Duration(record.ticket().admission_unix_us())) + (2 * kCopyInterval);
-  if (!record.viewer().has_move_origin() || origin == group_ || context_.loop.GetWallTime() > end_time ||
-      !IsGroupWritable(context_.cluster, origin)) {
-    co_return {};
-  }
-  Operation operation;
-  *operation.mutable_fence() = record;
-  const auto written = co_await router_.SendOperation(origin, std::move(operation));
-  co_return written ? Result<>() : ForwardError(written);
+Task<proto::StreamRecord> StreamCoordinator::AcceptFence(proto::StreamRecord record) {
+  const StreamId id = GetStreamId(record);
+  auto stored = co_await WriteRecord(record);
+  if (stored) stored = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
+  // A move in the queue releases the stream itself, and would take an earlier release for its viewer's stop.
+  if (stored && !queues_.contains(id)) admission_.ReleaseStream(id, record.ticket().resume_epoch() - 1);
+  co_return stored;
 }
 
 Task<proto::StreamRecord> StreamCoordinator::MoveStream(proto::StreamRecord record) {
@@ -290,10 +315,7 @@ Task<proto::StreamRecord> StreamCoordinator::MoveStream(proto::StreamRecord reco
   admission_.ReleaseStream(id, origin.resume_epoch());
   if (!stored) co_return stored;
   const bool has_stopped = stored->released_epoch() >= origin.resume_epoch();
-  if (stored->viewer().has_move_origin() && !stored->may_be_stale() &&
-      stored->ticket().resume_epoch() == moved->ticket().resume_epoch()) {
-    stored->mutable_viewer()->mutable_move_origin()->set_state(proto::MoveOrigin::ENDED);
-  }
+  if (!stored->may_be_stale()) AddOrigin(group_, origin.resume_epoch(), proto::MoveOrigin::ENDED, *stored);
   if (has_stopped) stored->set_released_epoch(std::max(stored->released_epoch(), moved->ticket().resume_epoch()));
   const auto registered = co_await registry_.RegisterStream(*stored);
   if (!registered) co_return ForwardError(registered);

@@ -35,8 +35,8 @@ class StreamCoordinator {
   Task<proto::StreamRecord> RegisterGrant(proto::StreamRecord record);
   Task<proto::StreamRecord> RevokeStream(proto::StreamRecord record);
   Task<proto::StreamRecord> MoveStream(proto::StreamRecord record);
-  // Writes the revoked `record` in the group from which it has just moved, whose nodes may still serve its viewer.
-  Task<> FenceOrigin(const proto::StreamRecord& record);
+  // Performs StreamOperation.fence.
+  Task<proto::StreamRecord> AcceptFence(proto::StreamRecord record);
   // Reserves any replica of the stream's title version; see Transition::may_change_renditions.
   Task<proto::StreamRecord> ReserveVersion(proto::StreamRecord record, bool may_change_renditions);
   Task<proto::StreamRecord> ReserveReplica(proto::StreamRecord record, bool may_downgrade);

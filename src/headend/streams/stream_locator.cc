@@ -17,7 +17,7 @@ uint64_t GetRequestLink(const Operation& operation) {
   return (operation.has_admit() ? operation.admit().viewer() : operation.resume().viewer()).link_id();
 }
 
-// Returns whether a renewal of the viewer of `copy` can do without the positions that only its group has.
+// Returns whether a renewal of the viewer of `copy` may continue without the positions that only its group has.
 bool SuppliesPosition(const Operation::Renew& renew, const proto::StreamRecord& copy) {
   return renew.has_position_us() || (renew.has_no_reports() && !HasPlayerReport(copy));
 }
@@ -90,12 +90,16 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   if (!copy) co_return ForwardError(copy);
   stream.revocations = std::move(copy->revocations);
   stream.revocations.AddRecord(operation.reconcile());
-  if (GetStreamId(copy->record) == id) MergeStreamRecord(copy->record, record);
+  if (GetStreamId(copy->record) == id) {
+    CarryOverReport(record, copy->record);
+    MergeStreamRecord(copy->record, record);
+  }
   if (!IsKnown(record) && operation.has_admit()) co_return stream;
   confirmed = co_await ConfirmHolder(record);
   if (!confirmed) co_return ForwardError(confirmed);
   const bool is_final = IsKnown(copy->record) && !copy->record.is_pointer() &&
                         copy->record.ticket().resume_epoch() == record.ticket().resume_epoch();
+  stream.has_final_copy = is_final;
   const bool is_usable = is_final || operation.allows_stale_position() || SuppliesPosition(operation.renew(), record);
 
   // 3. The stream is in another group.
@@ -121,14 +125,17 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   Result<> merged;
   if (operation.has_admit() || operation.has_resume() || operation.has_look_up())
     merged = co_await MergeOriginPosition(context_, record);
-  if (!merged && !operation.allows_stale_position()) co_return ForwardError(merged);
+  // A lookup still describes a stream that has continued, and a revoked stream has no resume for which to wait.
+  const bool is_revoked = record.is_revoked() || stream.revocations.CoversTicket(record.ticket());
+  if (!merged && !operation.allows_stale_position() && !operation.has_look_up() && !is_revoked)
+    co_return ForwardError(merged);
   if (!is_final && record.ticket().group() == group_ && !IsStreamActive(record)) copier_.ScheduleCopy(id);
 
   // 4. Its group was abandoned. A revocation needs no position.
   const bool is_lost = IsPositionLost(context_.cluster, record) && !is_usable;
   if (IsPositionLost(context_.cluster, record) && !copy->completeness && (!operation.has_admit() || is_usable))
     co_return ForwardError(copy->completeness);
-  if (is_lost && !operation.has_admit() && !operation.has_revoke() && !operation.has_reconcile()) {
+  if (is_lost && !is_revoked && !operation.has_admit() && !operation.has_revoke() && !operation.has_reconcile()) {
     co_return MakeError(ErrorCode::kNotFound,
                         "the exact position of stream {} was lost with group {}; resume it with allow_stale_position, "
                         "or start a new stream, for example at its last known position of {} s",

@@ -6,9 +6,10 @@
 namespace stripecast {
 
 struct LocatedStream {
-  proto::StreamRecord record;  // Its resume epoch is 0 if the operation is the stream's first admission.
-  RevocationSet revocations;   // Those that may cover the stream or the operation's URL.
-  bool is_elsewhere = false;   // The operation must follow `record` to its group.
+  proto::StreamRecord record;   // Its resume epoch is 0 if the operation is the stream's first admission.
+  RevocationSet revocations;    // Those that may cover the stream or the operation's URL.
+  bool is_elsewhere = false;    // The operation must follow `record` to its group.
+  bool has_final_copy = false;  // The shard shows that no group serves the ticket of `record`.
 };
 
 // Finds the current state of a stream for the owner of one group.

@@ -382,6 +382,8 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   ReportPosition(admission, {.media_time = 50s, .is_closed = true}, 0b111);
   AgeRecords(2h);
   SetDraining(0);
+  EXPECT_FALSE(headends[0]->check_removal(0));  // It moves the account shards, which needs every node too.
+  world.RunFor(2s);
   const SimulatedFileSystem stale_disk = world.GetHost("node-1-1").file_system.CreateSnapshot();
   nodes[1][0].reset();
   SetServingGroup(1);

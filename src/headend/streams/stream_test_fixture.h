@@ -84,7 +84,7 @@ class StreamServiceTest : public testing::Test {
 
   Result<> PrepareRemoval() {
     SetDraining(0);
-    for (int attempt = 0; attempt < 5 && !headends[0]->check_removal(0); ++attempt) world.RunFor(200ms);
+    for (int attempt = 0; attempt < 15 && !headends[0]->check_removal(0); ++attempt) world.RunFor(200ms);
     return headends[0]->check_removal(0);
   }
 

@@ -131,8 +131,6 @@ class GrantDecision {
     is_stopping_ = renew.is_stopping();
     // The viewer has lost its group before that could redirect it.
     const bool has_missed_move = MayOriginHaveLaterPosition(record_) && renew.resume_epoch() < ticket_.resume_epoch();
-    if (has_missed_move && (renew.has_position_us() || renew.has_no_reports()))
-      viewer_.mutable_move_origin()->set_state(proto::MoveOrigin::LEFT);
     if (ticket_.group() != owner_.group || has_missed_move) AdoptPosition(renew);
     ChooseReservation(/*needs_other=*/renew.scope() >= Operation::Renew::REPLICAS);
     // Only an unavailable group leaves an active stream to another one.
@@ -251,7 +249,6 @@ class GrantDecision {
     if (is_move) {
       viewer_.mutable_move_origin()->set_group(ticket_.group());
       viewer_.mutable_move_origin()->set_resume_epoch(ticket_.resume_epoch());
-      if (ticket_.group() != owner_.group) viewer_.mutable_move_origin()->set_state(proto::MoveOrigin::LEFT);
     }
     if (!continues_playback) record_.clear_download_state();
     // The position keeps its version, so that this copy cannot replace a position that was reported after the read.

@@ -148,6 +148,7 @@ void ToggleRelativeTimes(proto::StreamRecord& record) {
   ticket.set_issue_unix_ms(ToggleRelativeTime(ticket.issue_unix_ms(), epoch / 1000));
   record.set_released_epoch(ToggleRelativeTime(record.released_epoch(), epoch));
   record.set_forwarded_epoch(ToggleRelativeTime(record.forwarded_epoch(), epoch));
+  record.set_final_copy_epoch(ToggleRelativeTime(record.final_copy_epoch(), epoch));
   record.set_used_epoch(ToggleRelativeTime(record.used_epoch(), epoch));
   if (record.has_shard_entry())
     record.mutable_shard_entry()->set_final_epoch(ToggleRelativeTime(record.shard_entry().final_epoch(), epoch));
@@ -202,6 +203,7 @@ Result<proto::StreamRecord> DecodeRecord(const EncodedRecord& encoded) {
   }
   UpgradeStreamRecord(record);
   if (encoded.has_relative_times) ToggleRelativeTimes(record);
+  UpgradeMoveOrigin(record);
   return record;
 }
 
@@ -220,7 +222,10 @@ Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
     return MakeCorruptionError();
   if (const auto checked = CheckFormatVersion(frame.format_version(), kLogFormatVersion); !checked)
     return ForwardError(checked);
-  for (proto::StreamRecord& record : *frame.mutable_records()) UpgradeStreamRecord(record);
+  for (proto::StreamRecord& record : *frame.mutable_records()) {
+    UpgradeStreamRecord(record);
+    UpgradeMoveOrigin(record);
+  }
   bytes = bytes.subspan(kHeaderLength + message->size());
   return frame;
 }

@@ -61,11 +61,12 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
 }
 
-void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
+void PositionReplica::HandleWrite(proto::WriteStreams request, const RpcResponder& responder) {
   if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   for (const proto::GroupConfig& config : request.destination_groups()) destination_groups_[config.group()] = config;
   std::vector<StreamId> revoked_ids;
-  for (const proto::StreamRecord& record : request.records()) {
+  for (proto::StreamRecord& record : *request.mutable_records()) {
+    if (const auto stored = store_.log().FindEntry(GetStreamId(record))) CarryOverReport(stored->record, record);
     store_.log().MergeRecord(record);
     if (record.is_revoked()) revoked_ids.push_back(GetStreamId(record));
     // The owner issues a ticket only for a new stream, or from a record that is current.

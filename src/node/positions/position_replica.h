@@ -63,7 +63,7 @@ class PositionReplica {
 
  private:
   void AddMethods();
-  void HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder);
+  void HandleWrite(proto::WriteStreams request, const RpcResponder& responder);
   void HandleRead(const proto::ReadStreams& request, const RpcResponder& responder);
   void HandleScan(const proto::ScanStreams& request, const RpcResponder& responder);
   void HandleFind(const proto::FindStreams& request, const RpcResponder& responder);

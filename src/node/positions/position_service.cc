@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -22,6 +23,9 @@ constexpr Duration kCloseRetention = 2s;
 constexpr Duration kUnreportedCloseRetention = 30s;
 // A revocation of a younger ticket is still in memory, or else in a recent file.
 constexpr Duration kMaxYoungTicketAge = 30min;
+
+// A position is the start of a unit, so it may advance by this much more than the time between two reports.
+constexpr Duration kMaxProgressLead = 6s;
 
 // The owner writes sequence 0.
 uint64_t GetStoredSequence(uint64_t report_sequence) { return report_sequence + 1; }
@@ -47,6 +51,14 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
   record.set_is_paused(report.is_paused);
   record.set_download_state(report.download_state);
   return true;
+}
+
+// Returns whether a gateway's player has played on from the position in `record` to that of `report`.
+bool HasPlayedOn(const proto::StreamRecord& record, const PositionReport& report, WallTime now) {
+  const Duration step = *report.media_time - Duration(record.position_us());
+  return !record.is_paused() && !report.is_paused && !report.is_closed && step >= 0s &&
+         step <= now - GetUpdateTime(record) + kMaxProgressLead &&
+         !(report.sample && report.sample->kind() == proto::ViewingSample::SEEKING);
 }
 
 char EncodeViewerState(const proto::StreamRecord& record) {
@@ -165,7 +177,10 @@ class PositionServiceImpl final : public PositionService {
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
     const uint32_t mirror_level = record.ticket().mirror_level();
     if (checked) RecordSample(entry, report);
+    const bool has_sought = record.sequence() > 0 && report.generation > record.generation();
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
+      if (report.media_time) RecordArrival(entry);
+      if (has_sought) changed_ids_.insert(attachment.stream_id);
       record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
     }
     if (checked && report.media_time) replica_.ConfirmRecord(attachment.stream_id);
@@ -189,7 +204,7 @@ class PositionServiceImpl final : public PositionService {
                           record.ticket().group());
     if (checked) {
       if (!report.is_closed) MarkUsed(attachment, ticket);
-      ApplyPlayerReport(attachment, std::move(report));
+      ApplyPlayerReport(attachment, std::move(report), /*is_durable=*/static_cast<bool>(on_durable));
       replica_.hints().AddRecord(id, /*is_urgent=*/static_cast<bool>(on_durable));
     }
     if (!on_durable) return;
@@ -267,8 +282,17 @@ class PositionServiceImpl final : public PositionService {
     log_.MarkPositionChanged(entry);
   }
 
+  // Notes that the viewer of a moved stream has given this group its position.
+  void RecordArrival(const PositionLog::EntryHandle& entry) {
+    for (proto::MoveOrigin& origin : *entry->record.mutable_origins()) {
+      if (origin.state() != proto::MoveOrigin::SERVING) continue;
+      origin.set_state(proto::MoveOrigin::LEFT);
+      log_.MarkChanged(entry);
+    }
+  }
+
   // `attachment` has an entry.
-  void ApplyPlayerReport(Attachment& attachment, PositionReport report) {
+  void ApplyPlayerReport(Attachment& attachment, PositionReport report, bool is_durable) {
     proto::StreamRecord& record = attachment.entry->record;
     if (report.prefetch_depth > record.prefetch_depth()) {
       record.set_prefetch_depth(report.prefetch_depth);
@@ -277,8 +301,16 @@ class PositionServiceImpl final : public PositionService {
     if (report.media_time) {
       // A repeated stop must end the ticket that was issued for it, but no later one.
       const bool is_own_stop = report.is_closed && attachment.resume_epoch == record.ticket().resume_epoch();
-      const auto order = *report.version <=> GetPositionVersion(record);
-      if (std::is_lt(order) || (std::is_eq(order) && !is_own_stop)) return;
+      const PositionVersion stored = GetPositionVersion(record);
+      const auto order = *report.version <=> stored;
+      // A move has brought the position of this report here, but not necessarily its state.
+      const bool is_arrival = !record.origins().empty() && record.generation() == 0 && !report.is_closed &&
+                              report.version->epoch == stored.epoch && report.version->generation == stored.generation;
+      if (is_arrival || std::is_gt(order)) RecordArrival(attachment.entry);
+      const bool is_repeated = std::is_lt(order) || (std::is_eq(order) && !is_own_stop);
+      if (is_repeated && !(is_arrival && stored.generation > 0)) return;
+      if (is_repeated) report.sample.reset();
+      if (is_durable && !HasPlayedOn(record, report, loop_.GetWallTime())) changed_ids_.insert(attachment.stream_id);
       report.generation = std::max(record.generation(), report.version->generation);
       report.sequence = report.generation == record.generation() ? record.sequence() : 0;
     }
@@ -397,6 +429,7 @@ class PositionServiceImpl final : public PositionService {
       const bool is_reported = std::exchange(attachment.reported_fence, fence) == fence;
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
+    for (const StreamId id : std::exchange(changed_ids_, {})) viewers.add_changed_stream_ids(std::to_underlying(id));
     ExpireCloses();
     for (Close& close : closes_) {
       close.expiry_time = std::min(close.expiry_time, now + kCloseRetention);
@@ -415,6 +448,7 @@ class PositionServiceImpl final : public PositionService {
   std::vector<AttachmentId> free_ids_;
   boost::unordered_flat_map<StreamId, boost::container::small_vector<AttachmentId, 2>> ids_by_stream_;
   std::deque<Close> closes_;
+  std::set<StreamId> changed_ids_;  // See ViewerList.
   Callback<StreamId, uint64_t, Error> evict_;
   FenceObserver* fence_observer_ = nullptr;
   Lifetime lifetime_;

@@ -14,7 +14,8 @@ constexpr Duration kArchiveInterval = 4s;
 constexpr Duration kEndedResidency = 10s;
 // A fence in memory rejects a ticket without a disk read.
 constexpr Duration kRevokedResidency = 1h;
-// A new owner recovers reservations from memory only, so these outlast a long outage of the head-ends, and any ticket.
+// A new owner recovers reservations from memory only, and likewise the streams whose final copy is missing, so these
+// outlast a long outage of the head-ends, and any ticket.
 constexpr Duration kReservationResidency = 24h;
 // Bucket files have no younger record, so the catch-up after a short outage reads none of them.
 constexpr Duration kMinBucketAge = 1h;
@@ -181,6 +182,7 @@ void PositionStore::FindRecords(const proto::FindStreams& request, Completion<pr
     const proto::StreamRecord& record = next->second->record;
     if ((request.matches_revocations() && IsLinkRevocation(record)) ||
         (request.matches_reservations() && IsReserved(record)) ||
+        (request.matches_missing_copies() && group_ && NeedsFinalCopy(record, *group_)) ||
         (request.matches_limited_reservations() && record.viewer().max_streams() != 0 && IsReserved(record))) {
       *page.add_records() = record;
     }
@@ -294,7 +296,7 @@ bool PositionStore::IsIdle(const proto::StreamRecord& record) {
   if (record.has_shard_map()) return false;
   if (IsLinkRevocation(record)) return HasExpired(record);
   if (IsShardCopy(record)) return GetAge(record) >= (IsFinalCopy(record) ? kEndedResidency : kReservationResidency);
-  if (IsReserved(record)) return GetAge(record) >= kReservationResidency;
+  if (IsReserved(record) || (group_ && NeedsFinalCopy(record, *group_))) return GetAge(record) >= kReservationResidency;
   return GetAge(record) >= (record.is_revoked() ? kRevokedResidency : kEndedResidency);
 }
 

@@ -1,6 +1,5 @@
-stripecast_add_library(system_simulation DEPENDS stripecast_headend stripecast_ingest stripecast_node
-                                                 stripecast_simulation stripecast_viewer
-                       TEST_DEPENDS stripecast_gateway_playback)
+stripecast_add_library(system_simulation DEPENDS stripecast_gateway_playback stripecast_headend stripecast_ingest
+                                                 stripecast_node stripecast_simulation stripecast_viewer)
 add_executable(stripecast-simulate simulate_main.cc)
 target_link_libraries(stripecast-simulate PRIVATE stripecast_system_simulation)
 
@@ -15,7 +14,10 @@ add_test(NAME shard_simulation COMMAND stripecast-simulate --shards --seed $<IF:
                                        --count $<IF:$<CONFIG:Release>,50,5>)
 add_test(NAME move_simulation COMMAND stripecast-simulate --moves --seed $<IF:$<CONFIG:Release>,1,1001>
                                       --count $<IF:$<CONFIG:Release>,50,5>)
-set(simulations system_simulation rollback_simulation disk_simulation shard_simulation move_simulation)
+add_test(NAME position_simulation COMMAND stripecast-simulate --positions --seed $<IF:$<CONFIG:Release>,1,1001>
+                                          --count $<IF:$<CONFIG:Release>,50,5>)
+set(simulations system_simulation rollback_simulation disk_simulation shard_simulation move_simulation
+                position_simulation)
 if(CMAKE_BUILD_TYPE STREQUAL Release)
   set_tests_properties(${simulations} PROPERTIES RUN_SERIAL ON)
 else()

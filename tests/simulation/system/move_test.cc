@@ -130,6 +130,26 @@ TEST_F(MoveTest, ARenewalNeedsTheViewersPositionAndStoresIt) {
   EXPECT_EQ(LookUpStream(grant.stream_id).position_s(), 40);
 }
 
+TEST_F(MoveTest, AMoveKeepsTheStepBackOfACmcdPlayer) {
+  claims_ = StartPlayback(gateway_, "film").value();
+  const auto fetch_segment = [this](UnitIndex segment) {
+    ASSERT_TRUE(world_.Await<Playback::File>([&](auto done) {
+      gateway_.playbacks.GetPlayback(claims_).ReadFile(fmt::format("0/0/{}.m4s", segment), claims_,
+                                                       Cmcd{.buffer_length = 0s}, MakeOpenConnection(), done);
+    }));
+  };
+  fetch_segment(100);
+  PrepareReplicas(cluster_, *backend_, "film", 2);
+  world_.RunFor(31s);  // The shard has that position.
+  fetch_segment(10);
+  world_.RunFor(50ms);
+  KillOriginNodes(8);
+  world_.RunFor(10s);
+  const proto::StreamInfo stream = LookUpStream(StreamId{claims_.stream_id()});
+  EXPECT_NE(stream.group(), origin_);
+  EXPECT_LE(stream.position_s(), 20);
+}
+
 TEST_F(MoveTest, TheViewersThatAShortfallShedsMove) {
   for (int index = 0; index < 60; ++index) StartPlayer(1e7, 3000, 2s * index);
   PrepareReplicas(cluster_, *backend_, "film", 2);

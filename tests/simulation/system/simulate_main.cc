@@ -89,6 +89,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--copies", [&options] { options.workload = stripecast::Workload::kCopies; },
       "Change and replace titles that have two copies while groups fail and are drained, instead of playing");
+  app.add_flag_callback(
+      "--positions", [&options] { options.workload = stripecast::Workload::kPositions; },
+      "Report, resume and revoke through gateways while groups are cut off or fail, and then abandon one");
   app.add_flag("--verbose", options.is_verbose, "Print the logs of all simulated processes");
   CLI11_PARSE(app, argc, argv);
   const uint64_t failure_count = stripecast::CountFailingSeeds(options);

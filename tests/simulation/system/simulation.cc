@@ -10,6 +10,7 @@
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/move_faults.h"
+#include "tests/simulation/system/position_simulation.h"
 #include "tests/simulation/system/quorum_check.h"
 #include "tests/simulation/system/rollback_simulation.h"
 #include "tests/simulation/system/shard_simulation.h"
@@ -95,6 +96,7 @@ Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_coun
     if (workload == Workload::kPlayback) RunPhases(world, viewer_count);
     if (workload == Workload::kRollback) RunRollbackPhases(world);
     if (workload == Workload::kDisks) RunDiskPhases(world);
+    if (workload == Workload::kPositions) RunPositionPhases(world);
     if (workload == Workload::kShards) RunShardPhases(world);
     if (workload == Workload::kMoves) RunMovePhases(world, viewer_count);
     if (workload == Workload::kCopies) RunCopyPhases(world);
