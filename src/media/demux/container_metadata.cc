@@ -139,10 +139,10 @@ std::string ReadMovieHeader(const InputFile& file) {
       offset += header.size;
       continue;
     }
-    const Buffer box = file.ReadRange(offset, std::min(header.size, kMaxHeaderBoxSize)).value_or(Buffer());
+    const std::string box = ReadMovieBox(file, offset, header).value_or("");
     TrackEdits edits;
-    for (const MovieTrack& track : Movie::Parse(box.span()).value_or(Movie()).tracks) edits[track.id] = std::nullopt;
-    return WriteInitSegment(box.span(), edits);
+    for (const MovieTrack& track : Movie::Parse(AsBytes(box)).value_or(Movie()).tracks) edits[track.id] = std::nullopt;
+    return WriteInitSegment(AsBytes(box), edits);
   }
   return "";
 }

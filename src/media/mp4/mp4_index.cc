@@ -1,6 +1,7 @@
 #include "media/mp4/mp4_index.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "erasure/manifest.h"
@@ -42,6 +43,40 @@ bool LacksEncryptionData(const MovieTrack& track, const LocatedFragment& located
          GetProtection(track).vector_size > 0 && located.encryption_ranges.empty() &&
          located.fragment.encryption_data.empty() &&
          std::ranges::none_of(located.fragment.auxiliary_boxes, is_encryption_box);
+}
+
+std::unexpected<Error> MakeBoxLimitError(uint64_t offset, uint64_t size) {
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the MP4 box at byte {} has size {}, but only the sample tables of a file that is not fragmented may "
+      "exceed {} MiB",
+      offset, size, kMaxHeaderBoxSize >> 20);
+}
+
+// Copies the box at `offset`, which has `depth` ancestors, to `writer`. Of a sample table it copies only `stsd`.
+Result<> CopyWithoutSampleTables(const InputFile& file, uint64_t offset, const BoxHeader& header, size_t depth,
+                                 BoxWriter& writer) {
+  constexpr std::array<std::string_view, 5> kSampleTablePath = {"moov", "trak", "mdia", "minf", "stbl"};
+  if (depth == kSampleTablePath.size() && header.type != "stsd") return {};
+  const bool is_parent = depth < kSampleTablePath.size() && header.type == kSampleTablePath[depth];
+  if (writer.size() + (is_parent ? 0 : header.size) > kMaxHeaderBoxSize) return MakeBoxLimitError(offset, header.size);
+  writer.BeginBox(header.type);
+  const uint64_t end_offset = offset + header.size;
+  offset += header.header_size;
+  while (offset < end_offset) {
+    const Result<Buffer> bytes = file.ReadRange(offset, is_parent ? kMaxBoxHeaderSize : end_offset - offset);
+    if (!bytes) return ForwardError(bytes);
+    if (!is_parent) {
+      writer.WriteBytes(bytes->span());
+      break;
+    }
+    const BoxHeader child = ParseBoxHeader(bytes->span(), end_offset - offset);
+    if (child.size < child.header_size || child.size > end_offset - offset) break;
+    if (Result<> copied = CopyWithoutSampleTables(file, offset, child, depth + 1, writer); !copied) return copied;
+    offset += child.size;
+  }
+  writer.EndBox();
+  return {};
 }
 
 class Mp4Indexer {
@@ -90,13 +125,15 @@ class Mp4Indexer {
       return MakeTruncationError(file_, "last MP4 box", offset_ + size);
     }
     if (movie_ && header.type == "moov") return MakeConcatenationError(offset_);
-    const bool is_parsed =
-        movie_ ? header.type == "moof" || header.type == "sidx" : header.type == "ftyp" || header.type == "moov";
-    if (header.size < header.header_size || (is_parsed && header.size > kMaxHeaderBoxSize)) {
+    const bool is_parsed = movie_ ? header.type == "moof" || header.type == "sidx" : header.type == "ftyp";
+    if (header.size < header.header_size) {
       return MakeError(ErrorCode::kInvalidArgument, "the file is corrupt: the MP4 box at byte {} has size {}", offset_,
                        header.size);
     }
-    if (is_parsed) {
+    if (header.type == "moov") {
+      if (Result<> added = AddMovie(header); !added) return added;
+    } else if (is_parsed) {
+      if (header.size > kMaxHeaderBoxSize) return MakeBoxLimitError(offset_, header.size);
       const Result<Buffer> bytes = file_.ReadRange(offset_, header.size);
       if (!bytes) return ForwardError(bytes);
       if (Result<> added = AddBox(ParseBoxes(bytes->span()).front()); !added) return added;
@@ -116,12 +153,19 @@ class Mp4Indexer {
       return end_offset > file_.size() ? MakeTruncationError(file_, "last indexed fragment", end_offset) : Result<>();
     }
     index_.header += AsText(box.bytes);
-    if (box.type == "ftyp") return {};
+    return {};
+  }
+
+  Result<> AddMovie(const BoxHeader& header) {
+    const Result<std::string> box = ReadMovieBox(file_, offset_, header);
+    if (!box) return ForwardError(box);
+    index_.header += *box;
     Result<Movie> movie = Movie::Parse(AsBytes(index_.header));
     if (!movie) return ForwardError(movie);
     movie_ = std::move(*movie);
     index_.is_encrypted = std::ranges::any_of(movie_->tracks, &MovieTrack::is_encrypted);
     if (!movie_->is_fragmented) return {};
+    if (header.size > kMaxHeaderBoxSize) return MakeBoxLimitError(offset_, header.size);
     Result<> added = AddFragments(ParseSampleTables(*movie_));
     index_.has_header_samples = !index_.cut_points.empty();
     return added;
@@ -197,16 +241,28 @@ class Mp4Indexer {
 
 }  // namespace
 
+Result<std::string> ReadMovieBox(const InputFile& file, uint64_t offset, const BoxHeader& header) {
+  if (header.size <= kMaxHeaderBoxSize) {
+    const Result<Buffer> bytes = file.ReadRange(offset, header.size);
+    if (!bytes) return ForwardError(bytes);
+    return std::string(AsText(bytes->span()));
+  }
+  BoxWriter writer;
+  if (const Result<> copied = CopyWithoutSampleTables(file, offset, header, /*depth=*/0, writer); !copied)
+    return ForwardError(copied);
+  return writer.bytes();
+}
+
 Result<Mp4Index> IndexMp4File(const InputFile& file) { return Mp4Indexer(file).BuildIndex(); }
 
 bool IsEncryptedMp4(const InputFile& file) {
   for (uint64_t offset = 0; offset < file.size();) {
     const Buffer bytes = file.ReadRange(offset, kMaxBoxHeaderSize).value_or(Buffer());
     const BoxHeader header = ParseBoxHeader(bytes.span(), file.size() - offset);
-    if (header.size < header.header_size || header.size > kMaxHeaderBoxSize) return false;
+    if (header.size < header.header_size || header.size > file.size() - offset) return false;
     if (header.type == "moov") {
-      const Buffer moov = file.ReadRange(offset, header.size).value_or(Buffer());
-      return std::ranges::any_of(Movie::Parse(moov.span()).value_or(Movie()).tracks, &MovieTrack::is_encrypted);
+      const std::string moov = ReadMovieBox(file, offset, header).value_or("");
+      return std::ranges::any_of(Movie::Parse(AsBytes(moov)).value_or(Movie()).tracks, &MovieTrack::is_encrypted);
     }
     if (offset == 0 && !HasMp4Signature(bytes.span())) return false;
     offset += header.size;
