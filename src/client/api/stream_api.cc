@@ -159,6 +159,7 @@ void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptiv
   request.body["end_unix_s"] = link.end_unix_s();
   request.body["max_height"] = link.max_height();
   request.body["max_link_streams"] = max_link_streams;
+  if (adaptivity.max_rendition) request.body["max_rendition"] = *adaptivity.max_rendition;
   request.is_aborted = is_aborted;
   RequestConditionally(client_, id, std::move(request), std::move(done));
 }
@@ -178,6 +179,10 @@ void StreamApi::RenewPlayback(StreamId id, uint64_t resume_epoch, RenewalOptions
   request.body["is_stopping"] = options.is_stopping;
   request.body["link_signed_unix_ms"] = options.link_signed_unix_ms;
   if (options.report_sequence) request.body["report_sequence"] = *options.report_sequence;
+  if (options.max_link_streams != 0) {
+    request.body["link_id"] = FormatId(LinkId{options.link_id});
+    request.body["max_link_streams"] = options.max_link_streams;
+  }
   request.is_aborted = std::move(options.is_aborted);
   if (!options.may_restart) return RequestGrant(client_, std::move(request), std::move(done));
   RequestConditionally(client_, id, std::move(request), std::move(done));

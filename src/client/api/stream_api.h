@@ -20,11 +20,12 @@ struct Adaptivity {
   bool is_adaptive = false;
   bool has_separate_audio = false;
   bool needs_any_two_renditions = false;
-  bool is_direct = false;              // Requests the delivery DIRECT. The grant's ticket states whether it has that.
-  bool is_cdn = false;                 // Requests the delivery CDN instead.
-  bool is_download = false;            // Requests the delivery DOWNLOAD instead.
-  std::string audio;                   // For a viewer that is not adaptive.
-  bool allows_stale_position = false;  // See proto::ResumeRequest.
+  bool is_direct = false;    // Requests the delivery DIRECT. The grant's ticket states whether it has that.
+  bool is_cdn = false;       // Requests the delivery CDN instead.
+  bool is_download = false;  // Requests the delivery DOWNLOAD instead.
+  std::optional<uint32_t> max_rendition;  // See proto::ResumeRequest.
+  std::string audio;                      // For a viewer that is not adaptive.
+  bool allows_stale_position = false;     // See proto::ResumeRequest.
 };
 
 struct AdmissionRequest {
@@ -67,6 +68,8 @@ struct RenewalOptions {
   std::function<bool()> is_aborted;
   std::optional<ViewerPosition> position;
   bool has_no_reports = false;  // The player has sent this caller none.
+  uint64_t link_id = 0;
+  uint32_t max_link_streams = 0;  // If not 0, it fails with kResourceExhausted if the link has that many other streams.
 };
 
 struct Admission : StreamGrant {
