@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/quote.h"
 #include "headend/catalog/marker_sender.h"
 #include "protocol/catalog_stamp.h"
 
@@ -47,6 +48,13 @@ const GroupView* RightsCopier::FindTargetGroup(const proto::TitleRecord& title) 
 Task<> RightsCopier::CopyRights(proto::TitleRecord title) {
   // 1. Make the tombstone.
   const GroupView* target = FindTargetGroup(title);
+  if (target == nullptr && title.current_version() == 0 && !HasRightsCopy(title) &&
+      !context_.cluster.GetGroups().empty()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the change is in the catalog, but no readable group can store the rights of {}; start the "
+                        "nodes that are down, and retry",
+                        QuoteText(title.name()));
+  }
   if (target == nullptr) co_return {};
   const proto::GroupConfig group = target->config;
   AddTombstone(title, MakeTombstoneId(title, *target), group);

@@ -16,8 +16,8 @@ class RightsCopier {
 
   // Returns the group that should get the rights of `title`, or null if two have them or no other is readable.
   [[nodiscard]] const GroupView* FindTargetGroup(const proto::TitleRecord& title) const;
-  // Stores the rights of `title` in FindTargetGroup, if there is one. A tombstone also names the current
-  // version, so the title's own markers must have made its last change of version durable.
+  // Stores the rights of `title` in FindTargetGroup, if there is one. Fails if no marker would have them. A tombstone
+  // also names the current version, so the title's own markers must have made its last change of version durable.
   Task<> CopyRights(proto::TitleRecord title);
   // Starts CopyRights for the next records of a circular scan, if this head-end owns their target groups.
   void StartStep();

@@ -139,7 +139,8 @@ Task<> RightsRoutes::ChangeRights(std::string name, uint64_t command, bool is_wi
     result = co_await detector_.UpdateDurableState(record_command);
   }
   const Result<> enforced = co_await streams_.EnforceRights(title);
-  if (result && title.current_version() != 0) result = co_await copier_.CopyRights(title);
+  // The stamp has the window of a title that is not saved. Only a copy has its revocation, which a restore may need.
+  if (result && (title.current_version() != 0 || !is_window)) result = co_await copier_.CopyRights(title);
   for (const Task<>& refresh : refreshes) co_await refresh;
   co_return result ? enforced : result;
 }

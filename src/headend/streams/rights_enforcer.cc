@@ -4,6 +4,7 @@
 #include "headend/accounts/account_streams.h"
 #include "headend/catalog/title_rights.h"
 #include "io/loop_tasks.h"
+#include "protocol/gateway_lease.h"
 
 namespace stripecast {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kRoundInterval = 1s;
 // The operations share the owner's queue with resumes.
 constexpr size_t kBatchSize = 256;
+// A node that has missed a release learns it with its next peer lease, or else stops serving when its leases end.
+constexpr Duration kReleaseRetention = 3 * kGatewayLeaseDuration;
 
 }  // namespace
 
@@ -54,7 +57,9 @@ Task<> RightsEnforcer::RunRounds() {
     const auto has_ended = [now = context_.loop.GetWallTime()](const Reservation& reservation) {
       return !CheckHardEnd(reservation.end_unix_s, now);
     };
-    for (const StreamId id : admission_.table().ListStreams(has_ended)) admission_.ReleaseStream(id, UINT64_MAX);
+    for (const StreamId id : admission_.table().ListStreams(has_ended)) ReleaseStream(id);
+    while (!recent_releases_.empty() && context_.loop.Now() - recent_releases_.front().time > kReleaseRetention)
+      recent_releases_.pop_front();
     std::set<TitleId> ids;
     for (const auto& [replica, usage] : admission_.table().replicas()) {
       const proto::TitleRecord* title = context_.catalog.FindByReplica(replica);
@@ -80,8 +85,12 @@ Task<> RightsEnforcer::EndStreams(TitleId id) {
   const uint64_t revocation_epoch = title->rights().revocation_epoch();
   const bool has_new_revocation = revocation_epoch > enforced_epochs_[id];
   if (!is_closed && !has_new_revocation) co_return {};
-  const std::vector<StreamId> stream_ids = admission_.table().ListStreams(
+  std::vector<StreamId> stream_ids = admission_.table().ListStreams(
       [title](const Reservation& reservation) { return FindReplica(*title, reservation.replica.id) != nullptr; });
+  for (const Release& release : recent_releases_) {
+    if (has_new_revocation && FindReplica(*title, release.replica_id) != nullptr)
+      stream_ids.push_back(release.stream_id);
+  }
 
   Result<> result;
   for (size_t index = 0; has_new_revocation && index < stream_ids.size();) {
@@ -93,9 +102,16 @@ Task<> RightsEnforcer::EndStreams(TitleId id) {
   }
   if (result) enforced_epochs_[id] = std::max(enforced_epochs_[id], revocation_epoch);
   for (const StreamId stream_id : stream_ids) {
-    if (is_closed) admission_.ReleaseStream(stream_id, UINT64_MAX);
+    if (is_closed) ReleaseStream(stream_id);
   }
   co_return result;
+}
+
+void RightsEnforcer::ReleaseStream(StreamId id) {
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (reservation == nullptr) return;
+  recent_releases_.push_back({context_.loop.Now(), id, reservation->replica.id});
+  admission_.ReleaseStream(id, UINT64_MAX);
 }
 
 Task<> RightsEnforcer::ReconcileStream(StreamId id) {

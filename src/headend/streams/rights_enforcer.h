@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "headend/admission/group_admission.h"
 
 namespace stripecast {
@@ -33,10 +35,18 @@ class RightsEnforcer {
   void EnforceRights(TitleId id, RecordCompletion done);
 
  private:
+  struct Release {
+    TimePoint time;
+    StreamId stream_id{};
+    ReplicaId replica_id{};
+  };
+
   // Covers the ends of windows and viewers, and a revocation whose request has not reached this owner.
   Task<> RunRounds();
   Task<proto::StreamRecord> RefreshAndEndStreams(TitleId id);
   Task<> EndStreams(TitleId id);
+  // Releases the stream's reservation, if it has one.
+  void ReleaseStream(StreamId id);
   Task<> ReconcileStream(StreamId id);
 
   StreamContext context_;
@@ -44,6 +54,8 @@ class RightsEnforcer {
   GroupAdmission& admission_;
   StreamRouter::Executor execute_;
   std::map<TitleId, uint64_t> enforced_epochs_;  // The TitleRights.revocation_epoch that no reservation is under.
+  // No write quorum has acknowledged a release, so some node may still serve these streams. A revocation includes them.
+  std::deque<Release> recent_releases_;
   TaskGroup requests_;
   Task<> rounds_ = RunRounds();
 };

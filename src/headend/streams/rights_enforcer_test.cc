@@ -30,6 +30,11 @@ class RightsTest : public AccountTest {
     headends[1]->InstallConfig(configs[0]);
     SetOwner(1, 1);
   }
+  // The owner of group 0 no longer reaches its last node, which still reaches its peers.
+  void CutOffLastNode() { headends[0]->groups[0].config.mutable_slots(7)->set_internal_address("nowhere:1"); }
+  bool IsServedByLastNode(const Admission& admission) {
+    return nodes[0][7]->positions->CheckUnitFence(ReadTicket(admission)).has_value();
+  }
   void TearDown() override { headends[1].reset(); }
 
   TestCatalog frozen_catalog;
@@ -171,6 +176,63 @@ TEST_F(RightsTest, ARenewalNeedsAnEpochOfTheCurrentViewer) {
     EXPECT_TRUE(!renewed && renewed.error().code == ErrorCode::kPermissionDenied) << epoch;
   }
   EXPECT_TRUE(renew_stream(current_epoch));
+}
+
+TEST_F(RightsTest, ANodeThatHasMissedAReleaseLearnsItFromItsPeers) {
+  const Admission admission = AdmitStream().value();
+  CutOffLastNode();
+  catalog.title.mutable_rights()->set_available_until_unix_s(GetUnixTime());
+  world.RunFor(3s);
+  EXPECT_FALSE(IsServedByLastNode(admission));
+}
+
+TEST_F(RightsTest, ANodeThatHasMissedAResumeLearnsItFromItsPeers) {
+  const Admission evicted = AdmitStream().value();
+  CutOffLastNode();
+  const Admission resumed = ResumeStream(evicted).value();
+  AttachViewer(resumed).value();
+  world.RunFor(2s);
+  EXPECT_FALSE(IsServedByLastNode(evicted));
+  EXPECT_TRUE(IsServedByLastNode(resumed));
+}
+
+TEST_F(RightsTest, ARevocationJustAfterAClosedWindowHoldsAtANodeThatHasMissedTheRelease) {
+  const Admission admission = AdmitStream().value();
+  CutOffLastNode();
+  const auto enforce_rights = [this] {
+    const Task<> task = headends[0]->streams->EnforceRights(catalog.title);
+    while (!task.IsDone()) world.RunFor(1ms);
+  };
+  catalog.title.mutable_rights()->set_available_until_unix_s(GetUnixTime());
+  enforce_rights();
+  RevokeTitle();
+  enforce_rights();
+  const Result<> checked = nodes[0][7]->positions->CheckUnitFence(ReadTicket(admission));
+  EXPECT_TRUE(!checked && checked.error().code == ErrorCode::kPermissionDenied);
+}
+
+TEST_F(RightsTest, AStartDuringARestartWithEarlierClocksDisplacesTheOlderStream) {
+  for (auto& headend : headends) headend->process.loop().ShiftWallClock(10min);
+  world.RunFor(2s);
+  const Admission older = StartViewer(/*max_streams=*/1);
+  world.RunFor(2s);
+  for (auto& headend : headends) headend.reset();
+  headends[0].emplace(world, "headend-0", keys, catalog, database);
+  SetOwner(0, 0, /*informs_other=*/false);
+  SetOwner(1, 0, /*informs_other=*/false);
+  // The request reaches head-end 1 before its first exchange of readings.
+  world.RunFor(100ms);
+  headends[1].emplace(world, "headend-1", keys, catalog, database);
+  for (GroupIndex group = 0; group < headends.size(); ++group) headends[1]->InstallConfig(configs[group]);
+  const auto new_client =
+      HeadendClient::Create(client_process.runtime(), {"headend-1:2"}, IssueToken(keys, Role::kBackend));
+  const AdmissionRequest request{.title = "film", .account = "customer", .max_streams = 1};
+  const Admission newer =
+      world.Await<Admission>([&](auto done) { StreamApi(*new_client).AdmitStream(request, done); }).value();
+  ReportPosition(newer, {});
+  world.RunFor(2s);
+  EXPECT_EQ(GetState(older), "revoked");
+  EXPECT_EQ(GetState(newer), "playing");
 }
 
 TEST_F(RightsTest, AStreamWithoutAPositionDoesNotHideASavedOne) {

@@ -39,14 +39,13 @@ Result<Request> ParseRequest(const ApiCall& call) {
   return request;
 }
 
-// `request` is an AdmitRequest or a ResumeRequest. The result lacks max_streams, end_unix_s and max_height.
-Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t request_id, PeerMonitor& peers,
-                                               WallTime now) {
+// `request` is an AdmitRequest or a ResumeRequest. The result lacks start_epoch, max_streams, end_unix_s and
+// max_height.
+Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t request_id, WallTime now) {
   Result<> checked = request.end_unix_s() == 0 ? Result<>() : CheckUnixTime("end_unix_s", request.end_unix_s(), 1s);
   if (checked) checked = CheckHardEnd(request.end_unix_s(), now);
   if (!checked) return ForwardError(checked);
-  const Duration age = request.age_ms() * 1ms;
-  if (age > kMaxRequestAge) {
+  if (request.age_ms() * 1ms > kMaxRequestAge) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the field \"age_ms\" is {}; expected the milliseconds since the first attempt, at most {}",
                      request.age_ms(), kMaxRequestAge / 1ms);
@@ -58,7 +57,6 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   proto::ViewerRequest viewer;
   viewer.set_audio_choice(request.audio());
   viewer.set_request_id(request_id);
-  viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
   // Only a gateway keeps a download within the spare capacity.
@@ -269,8 +267,9 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
 Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
   const auto request = ParseRequest<proto::AdmitRequest>(call);
   if (!request) co_return ForwardError(request);
-  auto viewer = MakeViewerRequest(*request, request->admission_id(), peers_, context_.loop.GetWallTime());
+  auto viewer = MakeViewerRequest(*request, request->admission_id(), context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
+  const TimePoint start_time = context_.loop.Now() - (request->age_ms() * 1ms);
   viewer->set_max_streams(request->max_streams());
   viewer->set_end_unix_s(request->end_unix_s());
   viewer->set_max_height(request->max_height());
@@ -280,6 +279,9 @@ Task<proto::StreamRecord> StreamRoutes::AdmitStream(ApiCall call) {
     admit = confirmed ? MakeAdmission(context_.catalog, *request) : ForwardError(confirmed);
   }
   if (!admit) co_return ForwardError(admit);
+  const auto start_epoch = co_await peers_.IssueStartEpoch(start_time);
+  if (!start_epoch) co_return ForwardError(start_epoch);
+  viewer->set_start_epoch(*start_epoch);
   *admit->mutable_viewer() = std::move(*viewer);
 
   auto record = co_await SendAdmission(*request, *admit);
@@ -351,9 +353,12 @@ Task<proto::StreamRecord> StreamRoutes::SendAdmission(const proto::AdmitRequest&
 Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   const auto request = ParseRequest<proto::ResumeRequest>(call);
   if (!request) co_return ForwardError(request);
-  auto viewer = MakeViewerRequest(*request, MakeResumeId(request->client_id(), request->sequence()), peers_,
-                                  context_.loop.GetWallTime());
+  auto viewer =
+      MakeViewerRequest(*request, MakeResumeId(request->client_id(), request->sequence()), context_.loop.GetWallTime());
   if (!viewer) co_return ForwardError(viewer);
+  const auto start_epoch = co_await peers_.IssueStartEpoch(context_.loop.Now() - (request->age_ms() * 1ms));
+  if (!start_epoch) co_return ForwardError(start_epoch);
+  viewer->set_start_epoch(*start_epoch);
   if (request->has_max_streams()) viewer->set_max_streams(request->max_streams());
   if (request->has_end_unix_s()) viewer->set_end_unix_s(request->end_unix_s());
   if (request->has_max_height()) viewer->set_max_height(request->max_height());

@@ -19,6 +19,14 @@ constexpr Duration kRenewalTimeout = 5s;
 // The longest time without a quorum of leases after which the peers' lists suffice.
 constexpr Duration kMaxLapse = 1min;
 constexpr Duration kListRetention = 2 * kMaxLapse;
+constexpr int kMaxLeaseRecordCount = 1024;
+
+proto::StreamFence MakeRevocationFence(uint64_t stream_id) {
+  proto::StreamFence fence;
+  fence.set_stream_id(stream_id);
+  fence.set_is_revoked(true);
+  return fence;
+}
 
 }  // namespace
 
@@ -35,7 +43,9 @@ void PeerLeases::AddMethods() {
   context_.rpc_server.AddMethod<proto::RenewPeerLease>(Role::kServer, std::bind_front(&PeerLeases::GrantLease, this));
   context_.rpc_server.AddMethod<proto::AnnounceRevocations>(
       Role::kServer, [this](const proto::AnnounceRevocations& request, const RpcResponder& responder) {
-        if (request.group_id() == membership_.GetGroupConfig().group_id()) ApplyRevocations(request.stream_ids());
+        if (request.group_id() == membership_.GetGroupConfig().group_id()) {
+          for (const uint64_t id : request.stream_ids()) ApplyFence(MakeRevocationFence(id));
+        }
         responder.Reply(proto::Empty());
       });
 }
@@ -52,14 +62,12 @@ void PeerLeases::Restart() {
 void PeerLeases::Activate() {
   if (std::exchange(is_active_, true)) return;
   // The list of the previous process is lost, and a revoked record stays in memory for longer than the list keeps it.
-  revocations_.clear();
-  for (const auto& [id, entry] : store_.log().entries()) {
-    const proto::StreamRecord& record = entry->record;
-    if (record.is_revoked() && !record.has_shard_entry() && !IsLinkRevocation(record))
-      revocations_.emplace_back(loop_.Now(), id);
-  }
+  fences_.clear();
+  cursor_.Clear();
   cursor_.set_list_id(loop_.GenerateRandom());
-  cursor_.set_revocation_count(revocations_.size());
+  for (const auto& [id, entry] : store_.log().entries()) {
+    if (!entry->record.has_shard_entry() && !IsLinkRevocation(entry->record)) AddFence(entry->record);
+  }
   for (SlotIndex slot = 0; std::cmp_less(slot, membership_.GetGroupConfig().slots_size()); ++slot) {
     if (slot == membership_.GetSlot()) continue;
     peers_[slot].renewal_timer = loop_.CreateTimer([this, slot] { RenewLease(slot); });
@@ -73,6 +81,8 @@ void PeerLeases::RenewLease(SlotIndex slot) {
   request.set_group_id(config.group_id());
   request.set_internal_address(config.slots(static_cast<int>(*membership_.GetSlot())).internal_address());
   *request.mutable_cursor() = peers_.at(slot).cursor;
+  for (const uint64_t id : peers_.at(slot).outdated_stream_ids | std::views::take(kMaxLeaseRecordCount))
+    request.add_outdated_stream_ids(id);
   context_.rpc_client.Call<proto::PeerLease>(
       config.slots(static_cast<int>(slot)).internal_address(), request, kRenewalTimeout,
       renewal_lifetime_.Bind([this, slot, request_time = loop_.Now()](const Result<proto::PeerLease>& lease) {
@@ -83,7 +93,16 @@ void PeerLeases::RenewLease(SlotIndex slot) {
 }
 
 void PeerLeases::AcceptLease(SlotIndex slot, TimePoint request_time, const proto::PeerLease& lease) {
-  ApplyRevocations(lease.revoked_stream_ids());
+  for (const proto::StreamRecord& record : lease.records()) {
+    store_.log().MergeRecord(record);
+    on_revoked_(GetStreamId(record));
+  }
+  std::vector<uint64_t>& outdated_ids = peers_.at(slot).outdated_stream_ids;
+  outdated_ids.erase(outdated_ids.begin(),
+                     std::ranges::next(outdated_ids.begin(), kMaxLeaseRecordCount, outdated_ids.end()));
+  for (const proto::StreamFence& fence : lease.fences()) {
+    if (!ApplyFence(fence)) outdated_ids.push_back(fence.stream_id());
+  }
   peers_.at(slot).cursor = lease.cursor();
   peers_.at(slot).lease_end_time = request_time + kLeaseDuration;
 
@@ -111,48 +130,71 @@ void PeerLeases::StartRescan(Duration lapse) {
   });
 }
 
-void PeerLeases::ApplyRevocations(const google::protobuf::RepeatedField<uint64_t>& ids) {
-  for (const uint64_t id : ids) {
-    const PositionLog::EntryHandle entry = store_.log().FindEntry(StreamId{id});
-    if (entry && entry->record.is_revoked()) continue;
+bool PeerLeases::ApplyFence(const proto::StreamFence& fence) {
+  const StreamId id{fence.stream_id()};
+  const PositionLog::EntryHandle entry = store_.log().FindEntry(id);
+  const proto::StreamRecord& stored = entry ? entry->record : proto::StreamRecord::default_instance();
+  // A viewer epoch is stored only with its ticket, since no request can resume a record whose ticket is below it.
+  const bool has_viewer = fence.viewer_epoch() <= stored.viewer_epoch();
+  if ((fence.is_revoked() && !stored.is_revoked()) || fence.released_epoch() > stored.released_epoch()) {
     proto::StreamRecord record;
-    record.mutable_ticket()->set_stream_id(id);
-    record.set_is_revoked(true);
+    record.mutable_ticket()->set_stream_id(fence.stream_id());
+    record.set_is_revoked(fence.is_revoked());
+    record.set_released_epoch(fence.released_epoch());
     SetUpdateTime(loop_.GetWallTime(), record);
     store_.log().MergeRecord(record);
-    on_revoked_(StreamId{id});
+    on_revoked_(id);
   }
+  return has_viewer;
 }
 
 void PeerLeases::GrantLease(const proto::RenewPeerLease& request, const RpcResponder& responder) {
   if (!is_active_ || request.group_id() != membership_.GetGroupConfig().group_id())
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node has not copied the requested group's records"));
-  ExpireRevocations();
+  ExpireFences();
   proto::PeerLease lease;
   lease.set_slot(*membership_.GetSlot());
   *lease.mutable_cursor() = cursor_;
-  const uint64_t known_count =
-      request.cursor().list_id() == cursor_.list_id() ? request.cursor().revocation_count() : 0;
-  const size_t new_count = std::min<uint64_t>(cursor_.revocation_count() - known_count, revocations_.size());
-  for (size_t index = revocations_.size() - new_count; index < revocations_.size(); ++index)
-    lease.add_revoked_stream_ids(std::to_underlying(revocations_[index].second));
+  const uint64_t known_count = request.cursor().list_id() == cursor_.list_id() ? request.cursor().fence_count() : 0;
+  const size_t new_count = std::min<uint64_t>(cursor_.fence_count() - known_count, fences_.size());
+  for (size_t index = fences_.size() - new_count; index < fences_.size(); ++index)
+    *lease.add_fences() = fences_[index].second;
+  for (const uint64_t id : request.outdated_stream_ids()) {
+    if (const PositionLog::EntryHandle entry = store_.log().FindEntry(StreamId{id}))
+      *lease.add_records() = entry->record;
+  }
   granted_end_times_[request.internal_address()] = loop_.Now() + kLeaseDuration;
   responder.Reply(lease);
 }
 
-void PeerLeases::ExpireRevocations() {
-  while (!revocations_.empty() && loop_.Now() - revocations_.front().first > kListRetention) revocations_.pop_front();
+void PeerLeases::ExpireFences() {
+  while (!fences_.empty() && loop_.Now() - fences_.front().first > kListRetention) fences_.pop_front();
 }
 
-void PeerLeases::AnnounceRevocations(std::vector<StreamId> ids, Callback<> done) {
-  ExpireRevocations();
+void PeerLeases::AddFence(const proto::StreamRecord& record) {
+  // The first viewer's epoch is 1.
+  if (!record.is_revoked() && record.viewer_epoch() <= 1 && record.released_epoch() == 0) return;
+  proto::StreamFence fence;
+  fence.set_stream_id(record.ticket().stream_id());
+  fence.set_is_revoked(record.is_revoked());
+  if (record.viewer_epoch() > 1) fence.set_viewer_epoch(record.viewer_epoch());
+  fence.set_released_epoch(record.released_epoch());
+  AppendFence(std::move(fence));
+}
+
+void PeerLeases::AppendFence(proto::StreamFence fence) {
+  ExpireFences();
+  fences_.emplace_back(loop_.Now(), std::move(fence));
+  cursor_.set_fence_count(cursor_.fence_count() + 1);
+}
+
+void PeerLeases::AnnounceRevocations(const std::vector<StreamId>& ids, Callback<> done) {
   proto::AnnounceRevocations request;
   request.set_group_id(membership_.GetGroupConfig().group_id());
   for (const StreamId id : ids) {
-    revocations_.emplace_back(loop_.Now(), id);
+    AppendFence(MakeRevocationFence(std::to_underlying(id)));
     request.add_stream_ids(std::to_underlying(id));
   }
-  cursor_.set_revocation_count(cursor_.revocation_count() + ids.size());
   announcements_.AddTask(AwaitLeaseHolders(std::move(request), std::move(done)));
 }
 

@@ -68,6 +68,7 @@ void PositionReplica::HandleWrite(proto::WriteStreams request, const RpcResponde
   for (proto::StreamRecord& record : *request.mutable_records()) {
     if (const auto stored = store_.log().FindEntry(GetStreamId(record))) CarryOverReport(stored->record, record);
     store_.log().MergeRecord(record);
+    if (!record.is_revoked()) leases_.AddFence(record);
     if (record.is_revoked()) revoked_ids.push_back(GetStreamId(record));
     // The owner issues a ticket only for a new stream, or from a record that is current.
     if (HasReservation(record, request.fence().group())) ConfirmRecord(GetStreamId(record));

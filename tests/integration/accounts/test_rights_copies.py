@@ -1,4 +1,4 @@
-"""A title's window outlasts the loss of its only group together with etcd."""
+"""A title's rights outlast the loss of its only group together with etcd."""
 
 import pytest
 
@@ -19,6 +19,10 @@ def make_window(from_unix_s: int) -> dict[str, int]:
 def set_window(cluster, name: str, from_unix_s: int) -> None:
     path = f"/v1/titles/{name}/rights"
     wait_until(lambda: cluster.call_api("PUT", path, make_window(from_unix_s))[0] == 200, f"{name} has a window")
+
+
+def abandon_group(cluster, group: int) -> None:
+    wait_until(lambda: cluster.attempt("groups", "abandon", group, "--accept-data-loss").returncode == 0, "removal", 60)
 
 
 def wait_until_no_window_is_pending(cluster) -> None:
@@ -43,8 +47,22 @@ def test_an_embargo_survives_the_loss_of_its_group_and_etcd(
 
     cluster.kill_processes(*list_group_nodes(cluster, group))
     wipe_etcd(cluster)
-    wait_until(lambda: cluster.attempt("groups", "abandon", group, "--accept-data-loss").returncode == 0, "removal", 60)
+    abandon_group(cluster, group)
     wait_for_catalog(cluster)
     cluster.run("ingest", make_film(), "--title", "film")
     assert call_required_api(cluster, "GET", "/v1/titles/film/rights")["available_from_unix_s"] == FROM_UNIX_S
     assert Backend(cluster).admit(title="film").status == 403
+
+
+def test_the_revocation_of_a_lost_title_survives_a_loss_of_etcd(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(groups=2, group_size=5, spares=0, gateways=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    stream_id = Backend(cluster).admit(title="film", account="alice").json["stream_id"]
+    cluster.run("backup", cluster.directory / "backup")
+    [group] = set(list_replica_groups(cluster, "film"))
+    cluster.kill_processes(*list_group_nodes(cluster, group))
+    abandon_group(cluster, group)
+    wait_until(lambda: cluster.attempt("titles", "revoke-streams", "film").returncode == 0, "revocation")
+    wipe_etcd(cluster)
+    wait_until(lambda: cluster.attempt("restore", cluster.directory / "backup").returncode == 0, "restore", 60)
+    assert Backend(cluster).call("POST", stream_id, "resume", body={"allow_stale_position": True}).status == 403
