@@ -12,6 +12,7 @@ Each restored title got a random id, version 1 and one revision with all its tra
 | An idempotency key started a second stream, and a revoked one played | The title keeps its id, from which the key's stream id derives |
 | Restored streams outranked later ones if a clock had once been ahead | A restore advances the start clock beyond its streams |
 | Streams whose home group does not exist needed etcd | Their shard's holder coordinates them, as it does when the home group is down |
+| A stream resumed in another rendition after a removal | It keeps its track revision |
 | Tracks changed their order, so a repeated restore reported other content | A restore moves no default track |
 | `ingest` of the original source advised a replacement | The title keeps its revisions, whose first tells the original tracks |
 

@@ -8,6 +8,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
+from email.message import Message
 from pathlib import Path
 
 from tests.support.local_cluster import LocalCluster
@@ -65,30 +67,43 @@ def write_s3_config(path: Path, minio: MinioServer, port: int) -> Path:
     return path
 
 
+@dataclass
+class ProxyRequest:
+    method: str
+    path: str
+    headers: Message
+
+
+@dataclass
+class ProxyResponse:
+    status: int
+    body: bytes = b""
+    headers: dict[str, str] = field(default_factory=dict)
+
+
 @contextmanager
-def run_proxy(target_address: str, intercept: Callable[[str, str], int | tuple[int, bytes] | None]) -> Iterator[int]:
-    """Yields the port of an HTTP proxy. If `intercept(method, path)` returns a status, also with a body, that is sent."""
+def run_proxy(target_address: str, intercept: Callable[[ProxyRequest], ProxyResponse | None]) -> Iterator[int]:
+    """Yields the port of an HTTP proxy, which forwards a request unless `intercept` returns a response."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
-            answer, headers = intercept(self.command, self.path), []
-            status, content = answer if isinstance(answer, tuple) else (answer, b"")
-            if status is None:
+            response = intercept(ProxyRequest(self.command, self.path, self.headers))
+            if response is None:
                 connection = http.client.HTTPConnection(target_address)
                 connection.request(self.command, self.path, body, dict(self.headers))
-                response = connection.getresponse()
-                status, headers, content = response.status, response.getheaders(), response.read()
+                answer = connection.getresponse()
+                response = ProxyResponse(answer.status, answer.read(), dict(answer.getheaders()))
                 connection.close()
-            self.send_response_only(status)
-            for name, value in headers:
+            self.send_response_only(response.status)
+            for name, value in response.headers.items():
                 if name.lower() not in ("content-length", "transfer-encoding"):
                     self.send_header(name, value)
-            self.send_header("content-length", str(len(content)))
+            self.send_header("content-length", str(len(response.body)))
             self.end_headers()
-            self.wfile.write(content)
+            self.wfile.write(response.body)
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
 

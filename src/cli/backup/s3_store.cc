@@ -17,14 +17,17 @@ constexpr uint64_t kPlannedPartCount = 8000;
 struct S3Resource {
   // Throws unless the request succeeds.
   [[nodiscard]] TransferResponse SendRequest(const std::string& method, const std::string& query,
-                                             std::string_view body = "") const {
-    Result<TransferResponse> response = CatchError([&] {
-      return client->SendRequest({.method = method, .url = url + (query.empty() ? "" : "?") + query, .body = body});
-    });
+                                             std::string_view body = "", const std::string& result_element = "") const {
+    const TransferRequest request{.method = method,
+                                  .url = url + (query.empty() ? "" : "?") + query,
+                                  .body = body,
+                                  .late_result_element = result_element};
+    Result<TransferResponse> response = CatchError([&] { return client->SendRequest(request); });
     if (!response) ThrowError("cannot access {}: {}", name, response.error().message);
-    // The completion of an upload can fail after its status was sent.
     if (response->status / 100 != 2 || !SelectXmlTexts(response->body, {"Error"}).empty())
       ThrowError("cannot access {}: {}", name, response->DescribeStatus());
+    if (!result_element.empty() && SelectXmlTexts(response->body, {result_element}).empty())
+      ThrowError("cannot access {}: the response has neither {} nor an error", name, result_element);
     return std::move(*response);
   }
 
@@ -62,7 +65,8 @@ class S3Writer final : public ObjectWriter {
     StartPart();
     FinishPart();
     std::ignore = object_.SendRequest("POST", upload_query_,
-                                      fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_));
+                                      fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_list_),
+                                      "CompleteMultipartUploadResult");
     upload_query_.clear();
   }
 

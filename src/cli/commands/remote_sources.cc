@@ -1,19 +1,22 @@
 #include "cli/commands/remote_sources.h"
 
-#include <boost/url/parse.hpp>
-
 #include "base/exceptions.h"
 #include "cli/backup/s3_access.h"
 #include "ingest/planner/source_files.h"
 #include "ingest/remote/remote_file.h"
+#include "io/http/lenient_url.h"
 
 namespace stripecast {
 namespace {
 
 std::string NameHttpSource(const std::string& text) {
-  const auto url = boost::urls::parse_uri(text);
-  if (!url) ThrowError("{} is not a valid URL; percent-encode its special characters", text.substr(0, text.find('?')));
-  return fmt::format("{}://{}{}", std::string(url->scheme()), std::string(url->encoded_host_and_port()), url->path());
+  const auto url = ParseLenientUrl(text);
+  if (!url) {
+    // The query may be a secret.
+    ThrowError("{}{} is not a valid URL; percent-encode its special characters", text.substr(0, text.find('?')),
+               text.contains('?') ? " with its query" : "");
+  }
+  return fmt::format("{}://{}{}", url->scheme, url->host_and_port, url->path);
 }
 
 }  // namespace

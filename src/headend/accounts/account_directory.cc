@@ -297,11 +297,15 @@ Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
 Task<int64_t> AccountDirectory::ChooseSigningTime(proto::LinkClaims link) {
   std::vector<proto::Ticket> tickets(1);
   tickets[0].set_account(link.account());
-  // Only an abandonment revokes all links, so other clusters sign a link without an account from memory.
-  if (std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), &proto::GroupEntry::is_abandoned))
-    tickets[0].set_link_id(link.link_id());
+  tickets[0].set_link_id(link.link_id());
   const auto read = co_await registry_.ReadRevocations(tickets);
-  if (const Result<> checked = read->CheckConsistency(kRevocations); !checked) co_return ForwardError(checked);
+  // Only an abandonment revokes all links. Another cluster has that revocation only from a backup, and may otherwise
+  // sign a link without an account while its shard is unavailable.
+  const bool needs_revocations =
+      !link.account().empty() ||
+      std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), &proto::GroupEntry::is_abandoned);
+  if (const Result<> checked = read->CheckConsistency(kRevocations); !checked && needs_revocations)
+    co_return ForwardError(checked);
   RevocationSet revocations;
   revocations.AddRecords(read->records);
   co_return GetIssueTime(revocations.GetRevocationTime(link.account()), context_.loop.GetWallTime());

@@ -18,6 +18,7 @@
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
 #include "protocol/proto_json.h"
+#include "protocol/title_identity.h"
 #include "protocol/title_name.h"
 #include "rpc/rpc_tasks.h"
 
@@ -64,6 +65,13 @@ void ConvertToRepair(const proto::TitleInfo& current, proto::BeginIngestRequest&
   request.clear_base_version();
   request.clear_source_sha256s();
   for (const auto& rendition : current.renditions()) request.add_source_sha256s(rendition.source_sha256());
+}
+
+// A restore of the catalog can have given the title of a backup another name.
+bool IsIdOfOtherTitle(const CatalogStore& store, uint64_t title_id, const proto::TitleRecord& title) {
+  const auto has_id = [title_id](const auto& entry) { return entry.second.title_id() == title_id; };
+  return title_id != title.title_id() &&
+         (store.FindById(TitleId{title_id}) != nullptr || std::ranges::any_of(store.uncommitted_titles(), has_id));
 }
 
 Result<Json> ReportExistingTitle(const proto::TitleRecord& title) {
@@ -387,6 +395,8 @@ Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
                        draft.title.name(), group);
     }
   }
+  if (IsIdOfOtherTitle(context_.store, request.identity().title_id(), draft.title))
+    ClearTitleId(*request.mutable_identity());
   const uint64_t previous_version = draft.title.current_version();
   const Result<> possible = CheckWithdrawalIsPossible(draft.title);
   const auto version = PublishIngest(draft.title, *id, request, context_.GetIntactPredicate());

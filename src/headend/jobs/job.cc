@@ -4,11 +4,11 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
-#include <boost/url/parse.hpp>
 #include <map>
 #include <set>
 
 #include "base/quote.h"
+#include "io/http/lenient_url.h"
 #include "protocol/json_fields.h"
 #include "protocol/title_name.h"
 
@@ -31,14 +31,13 @@ constexpr uint32_t kMinWebhookLeaseSeconds = 15;
 constexpr std::string_view kS3Prefix = "s3://";
 
 bool IsHttpUrl(const std::string& text) {
-  const auto url = boost::urls::parse_uri(text);
-  return url && (text.starts_with("http://") || text.starts_with("https://")) && !url->encoded_host().empty();
+  return (text.starts_with("http://") || text.starts_with("https://")) && ParseLenientUrl(text);
 }
 
 // `ingest` names a source by its decoded path, and takes any argument without these schemes for a local file.
 bool IsSourceUrl(const std::string& text) {
   if (!text.starts_with(kS3Prefix) && !IsHttpUrl(text)) return false;
-  const std::string path = text.starts_with(kS3Prefix) ? text : boost::urls::parse_uri(text)->path();
+  const std::string path = text.starts_with(kS3Prefix) ? text : ParseLenientUrl(text)->path;
   const std::vector<std::string> segments = absl::StrSplit(path, '/');
   return std::ranges::count(segments, "..") == 0 && std::ranges::none_of(path, absl::ascii_iscntrl);
 }
@@ -54,9 +53,8 @@ std::optional<size_t> FindS3CredentialsEnd(const std::string& text) {
 std::string RedactUrl(const std::string& text) {
   if (const auto end_index = FindS3CredentialsEnd(text)) return std::string(kS3Prefix) + text.substr(*end_index + 1);
   if (!IsHttpUrl(text)) return text;
-  const boost::urls::url_view url = *boost::urls::parse_uri(text);
-  return fmt::format("{}://{}{}", std::string(url.scheme()), std::string(url.encoded_host_and_port()),
-                     std::string(url.encoded_path()));
+  const UrlParts url = *ParseLenientUrl(text);
+  return fmt::format("{}://{}{}", url.scheme, url.host_and_port, url.encoded_path);
 }
 
 void EndJob(Job& job, JobState state, int64_t now_unix_s) {

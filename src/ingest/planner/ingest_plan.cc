@@ -159,12 +159,8 @@ PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optiona
       return is_backup || CanStoreUnchanged(path);
     };
   if (layout == TitleLayout::kInterleaved) title.stays_interleaved = [] { return true; };
-  // A copy under another name is another title.
-  if (title.identity && name && NormalizeTitleName(*name) != NormalizeTitleName(title.name)) {
-    title.identity->clear_title_id();
-    title.identity->clear_version();
-    title.identity->clear_first_version();
-  }
+  if (title.identity && name && NormalizeTitleName(*name) != NormalizeTitleName(title.name))
+    ClearTitleId(*title.identity);
   title.name = name.value_or(title.name);
   if (title.validity) title.validity = ValidateTitleName(title.name);
   return title;

@@ -1,9 +1,11 @@
 #include "ingest/remote/transfer_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <curl/curl.h>
 #include <libxml/parser.h>
+#include <openssl/evp.h>
 
 #include <thread>
 
@@ -17,6 +19,9 @@ constexpr int kMaxAttemptCount = 7;
 constexpr Duration kFirstRetryDelay = 250ms;
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kStallTimeoutSeconds = 60;
+// White space arrives more slowly than the lowest speed that libcurl can require.
+constexpr long kLateResultTimeoutSeconds = 30 * 60;
+constexpr Duration kMaxRetryDelay = 60s;
 constexpr long kBufferSize = 512 << 10;
 constexpr int kMaxRedirectCount = 5;
 
@@ -39,6 +44,24 @@ bool IsTemporaryFailure(int code, long status) {
   if (code == CURLE_OK) return status == 408 || status == 429 || (status >= 500 && status != 501);
   return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE && code != CURLE_URL_MALFORMAT &&
          code != CURLE_UNSUPPORTED_PROTOCOL;
+}
+
+// S3 also reports temporary errors with status 400, and with status 200 if it has sent that before the result.
+bool HasTemporaryS3Error(const TransferRequest& request, const TransferResponse& response) {
+  const bool has_late_result = response.status == 200 && !request.late_result_element.empty();
+  if (response.status != 400 && !has_late_result) return false;
+  const std::vector<std::string> codes = SelectXmlTexts(response.body, {"Error", "Code"});
+  if (codes.empty()) return has_late_result && SelectXmlTexts(response.body, {request.late_result_element}).empty();
+  constexpr std::string_view kTemporaryCodes[] = {"InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"};
+  return std::ranges::count(kTemporaryCodes, codes.front()) > 0;
+}
+
+std::string ComputeContentMd5(std::string_view body) {
+  std::array<char, 16> digest{};
+  if (EVP_Digest(body.data(), body.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr, EVP_md5(),
+                 nullptr) != 1)
+    ThrowError("cannot compute the Content-MD5 of the request");
+  return absl::Base64Escape({digest.data(), digest.size()});
 }
 
 void CollectTexts(const xmlNode* node, std::span<const std::string> path, std::vector<std::string>& texts) {
@@ -126,6 +149,8 @@ int TransferClient::AttemptRequest(void* handle, const TransferRequest& request,
     if (!s3_->ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, s3_->ca_file.c_str());
     // The service refuses a body that differs from this hash.
     headers.push_back("x-amz-content-sha256: " + ComputeSha256(AsBytes(request.body)));
+    // A bucket with Object Lock requires it.
+    if (request.method == "PUT") headers.push_back("Content-MD5: " + ComputeContentMd5(request.body));
     if (!s3_->session_token.empty()) headers.push_back("x-amz-security-token: " + s3_->session_token);
   }
   if (request.timeout) curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(*request.timeout / 1ms));
@@ -142,11 +167,13 @@ int TransferClient::AttemptRequest(void* handle, const TransferRequest& request,
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_USERAGENT, "stripecast");
   curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME,
+                   request.late_result_element.empty() ? kStallTimeoutSeconds : kLateResultTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferSize);
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kBufferSize);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendBody);
@@ -171,7 +198,10 @@ TransferResponse TransferClient::SendRequest(const TransferRequest& request) {
   for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
     CheckHostIsAllowed(redirected.url, allowed_hosts_);
     TransferResponse response = SendWithRetries(redirected);
-    if (s3_ || request.method != "GET" || response.redirect_url.empty()) return response;
+    // A signed request must not leave TLS.
+    const bool keeps_tls = !redirected.url.starts_with("https:") || response.redirect_url.starts_with("https:");
+    const bool follows_redirect = s3_ ? response.status == 307 && keeps_tls : request.method == "GET";
+    if (!follows_redirect || response.redirect_url.empty()) return response;
     redirected.url = response.redirect_url;
   }
   ThrowError("the server redirects more than {} times", kMaxRedirectCount);
@@ -184,9 +214,12 @@ TransferResponse TransferClient::SendWithRetries(const TransferRequest& request)
     TransferResponse response;
     std::string error;
     const int code = AttemptRequest(handle.get(), request, response, error);
-    if (IsTemporaryFailure(code, response.status)) {
+    if (IsTemporaryFailure(code, response.status) || (s3_ && HasTemporaryS3Error(request, response))) {
       if (attempt_count < kMaxAttemptCount && !request.timeout) {
-        std::this_thread::sleep_for(delay);
+        curl_off_t retry_after_s = 0;
+        curl_easy_getinfo(handle.get(), CURLINFO_RETRY_AFTER, &retry_after_s);
+        std::this_thread::sleep_for(
+            std::max<Duration>(delay, std::clamp<int64_t>(retry_after_s, 0, kMaxRetryDelay / 1s) * 1s));
         continue;
       }
       has_failed_temporarily_ = true;

@@ -39,6 +39,9 @@ struct TransferRequest {
   size_t max_response_size = size_t{16} << 20;  // A longer body is cut off.
   std::string content_type = "application/octet-stream";
   std::optional<Duration> timeout;  // If set, the request has one attempt of at most this duration.
+  // For CompleteMultipartUpload, which sends its status at once, then white space for minutes, and then this XML
+  // element or an error. A response with neither is a temporary error.
+  std::string late_result_element;
 };
 
 struct TransferResponse {
@@ -62,11 +65,12 @@ void CheckHostIsAllowed(const std::string& url, const AllowedHosts& allowed_host
 // Blocking HTTP requests through libcurl, on connections that are kept open. Thread-safe.
 class TransferClient {
  public:
-  // With `s3`, it signs each request. Otherwise it follows the redirects of a GET, to `allowed_hosts` only.
+  // With `s3`, it signs each request, and follows a redirect with status 307. Otherwise it follows the redirects of a
+  // GET. Either leads to `allowed_hosts` only.
   explicit TransferClient(std::optional<S3Options> s3 = std::nullopt, AllowedHosts allowed_hosts = std::nullopt);
 
-  // Repeats the request for about 15 s while it gets no complete response, or one with a temporary error. Throws if the
-  // last attempt has no response.
+  // Repeats the request for about 15 s while it gets no complete response, or one with a temporary error. A
+  // Retry-After header extends each wait, up to a minute. Throws if the last attempt has no response.
   TransferResponse SendRequest(const TransferRequest& request);
   // Returns whether the last attempt of any request has ended with a temporary error.
   [[nodiscard]] bool has_failed_temporarily() const { return has_failed_temporarily_; }

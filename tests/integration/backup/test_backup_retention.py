@@ -10,7 +10,7 @@ from tests.support.backend import Backend
 from tests.support.etcd_faults import wipe_etcd
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.gateway_playback import open_link, sign_link
-from tests.support.library_backups import find_title_file, flip_last_bit, list_files, run_proxy, run_refused, write_s3_config
+from tests.support.library_backups import ProxyRequest, ProxyResponse, find_title_file, flip_last_bit, list_files, run_proxy, run_refused, write_s3_config
 from tests.support.local_cluster import LocalCluster
 from tests.support.minio_server import BUCKET, MinioServer
 from tests.support.polling import wait_until
@@ -50,8 +50,8 @@ def test_unreadable_last_snapshot_stops_the_backup(
     original.run("backup", S3_LOCATION)
     empty = start_cluster(group_size=3, spares=0, gateways=0)
 
-    def refuse_snapshot(method: str, path: str) -> int | None:
-        return 403 if method in ("GET", "HEAD") and "/snapshots/00000001-" in path else None
+    def refuse_snapshot(request: ProxyRequest) -> ProxyResponse | None:
+        return ProxyResponse(403) if request.method == "GET" and "/snapshots/00000001-" in request.path else None
 
     with run_proxy(f"127.0.0.1:{minio.port}", refuse_snapshot) as port:
         config = write_s3_config(tmp_path / "s3.toml", minio, port)
@@ -66,8 +66,8 @@ def test_run_withdraws_a_snapshot_that_a_concurrent_pruning_has_not_seen(
     original.run("backup", S3_LOCATION)
     original.run("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
 
-    def run_other_backup(method: str, path: str) -> None:
-        if method == "PUT" and "/snapshots/" in path:
+    def run_other_backup(request: ProxyRequest) -> None:
+        if request.method == "PUT" and "/snapshots/" in request.path:
             original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
             original.run("backup", S3_LOCATION, "--keep", 1)
 
@@ -123,8 +123,8 @@ def test_stream_that_moves_into_a_scanned_group_is_saved_once(
     wait_until(lambda: streams.update([watch_film()]) or 1 in streams.values(), "a stream is in group 1")
     moved_id, has_moved = next(stream_id for stream_id, group in streams.items() if group == 1), threading.Event()
 
-    def move_stream(_method: str, path: str) -> None:
-        if path == "/v1/positions?cursor=4096" and not has_moved.is_set():
+    def move_stream(request: ProxyRequest) -> None:
+        if request.path == "/v1/positions?cursor=4096" and not has_moved.is_set():
             wait_until(lambda: watch_film(stream_id=moved_id)[1] == 0, "the stream is in group 0", 10, 0)
             has_moved.set()
 

@@ -1,5 +1,6 @@
 """A restore keeps the identities of titles, versions, tracks and streams, and their settings."""
 
+import shutil
 import unicodedata
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from tests.support.library_backups import find_title_file, flip_last_bit, run_re
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_files import encode_test_pattern, run_ffmpeg
 from tests.support.polling import wait_until
-from tests.support.rebuilt_cluster import rebuild_cluster
+from tests.support.rebuilt_cluster import open_url, rebuild_cluster, sign_url
 from tests.support.title_tracks import get_title, list_tracks
 from tests.support.wall_clock import start_with_clock_offset
 
@@ -195,6 +196,24 @@ def test_failed_replacement_opens_no_embargoed_version(
     flip_last_bit(find_title_file(location, "film"))
     original.run("restore", location, "--replace")
     assert original.run_json("titles", "window", "film") == window
+
+
+def test_new_urls_work_after_a_restored_revocation_of_all_urls(
+    start_cluster: StartCluster, original: LocalCluster, tmp_path: Path
+) -> None:
+    location, nodes = tmp_path / "backup", list_group_nodes(original, 0)
+    original.run("backup", location)
+    original.kill_processes(*nodes)
+    wait_until(lambda: original.attempt("groups", "abandon", 0, "--accept-data-loss").returncode == 0, "removal", 90)
+    for node in nodes:
+        shutil.rmtree(original.directory / "data" / node)
+    original.start_processes(*nodes)
+    wait_until(lambda: original.attempt("groups", "add").returncode == 0, "a new group exists", 60)
+    wait_until(lambda: original.attempt("restore", location).returncode == 0, "the restore succeeds", 60)
+    assert original.run_json("backup", location)["revocation_count"] == 1
+    rebuilt = rebuild_cluster(start_cluster, original)
+    rebuilt.run("restore", location)
+    assert open_url(rebuilt, sign_url(rebuilt)) == 200
 
 
 def test_names_match_in_either_normalization(start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path) -> None:
