@@ -5,6 +5,7 @@
 #include <limits>
 #include <ranges>
 
+#include "headend/admission/cpu_capacity.h"
 #include "protocol/capacity.h"
 
 namespace stripecast {
@@ -18,8 +19,6 @@ constexpr double kFailoverSeconds = 1;
 constexpr double kBitrateDeviationCount = 3;
 constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
-// Leaves CPU time for starts and seeks, for the failover itself, and for the error of the measurement.
-constexpr double kCpuUtilization = 0.8;
 constexpr std::array kNodeResources{Resource::kLink, Resource::kDisk, Resource::kCpu};
 // Acknowledgements of reports, announcements and short packets, which do not shrink with the bitrate.
 constexpr double kStreamOverheadBitsPerSecond = 10'000;

@@ -25,6 +25,8 @@ struct Pool {
   double node_count = 0;  // Includes dead nodes.
   double used_core_count = 0;
   double work_mbit = 0;
+  double group_node_count = 0;  // The part of node_count that belongs to the estimated group.
+  double group_work_mbit = 0;
 };
 
 double GetStreamMbit(const proto::CpuStatus& cpu) {
@@ -77,14 +79,15 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
       const auto pool = pools.find(cpu.pool_id());
       if (pool == pools.end()) return;
       ++pool->second.node_count;
+      if (index == group) ++pool->second.group_node_count;
       if (!is_live) return;
       pool->second.used_core_count += cpu.used_core_count();
       pool->second.work_mbit += GetWorkMbit(cpu);
+      if (index == group) pool->second.group_work_mbit += GetWorkMbit(cpu);
     });
   }
 
   const GroupLayout layout = GetGroupLayout(groups.at(group).config);
-  const double group_size = layout.scheme().group_size();
   CpuCapacity capacity{.node_mbit = std::numeric_limits<double>::max()};
   VisitNodes(groups.at(group), [&](const proto::CpuStatus& cpu, bool is_live) {
     if (!is_live) return;
@@ -93,13 +96,16 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     const double pool_utilization =
         std::max(pool.used_core_count / cpu.pool_core_count(),
                  std::min(cpu.core_busy_share(), cpu.waiting_core_count() / kSaturatedWaitShare));
-    // A node gets an equal part of its pool, or more if its group is busier than the others. Survivors inherit the
-    // parts of dead nodes.
+    // A node gets an equal part of its pool, or more if its group is busier than the others.
     const double equal_share = 1 / pool.node_count;
     const double busy_share = pool.work_mbit > group_work_mbit ? group_work_mbit / live_count / pool.work_mbit : 0;
-    const double survivor_factor = pool.node_count >= group_size ? group_size / layout.GetSurvivorCount() : 1;
     const double pool_mbit = ExtrapolateWork(pool.work_mbit, pool_utilization, cpu.pool_core_count() * core_mbit);
-    capacity.node_mbit = std::min({capacity.node_mbit, pool_mbit * std::max(equal_share, busy_share) * survivor_factor,
+    // Other groups keep the streams that they admitted while this one was idle, also beyond their equal parts.
+    const double free_share = 1 - ((pool.work_mbit - pool.group_work_mbit) / (kCpuUtilization * pool_mbit));
+    const double node_share = std::min(std::max(equal_share, busy_share), std::max(free_share / pool.group_node_count, kMinCalibratedShare * equal_share));
+    // Survivors inherit the parts of dead nodes, but only of those that cannot be in another pool.
+    const double survivor_factor = std::max(pool.group_node_count / layout.GetSurvivorCount(), 1.0);
+    capacity.node_mbit = std::min({capacity.node_mbit, pool_mbit * node_share * survivor_factor,
                                    ExtrapolateWork(GetWorkMbit(cpu), cpu.thread_share(), core_mbit)});
     capacity.stream_mbit += GetStreamMbit(cpu) * layout.GetSurvivorCount() / live_count;
 

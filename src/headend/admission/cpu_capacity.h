@@ -4,6 +4,9 @@
 
 namespace stripecast {
 
+// Leaves CPU time for starts and seeks, for the failover itself, and for the error of the measurement.
+constexpr double kCpuUtilization = 0.8;
+
 // What the CPUs of a group can deliver. The defaults stand for nodes that have not reported.
 struct CpuCapacity {
   // Returns the least mean interval between starts at `bits_per_second`. No reservation covers a start's handshakes

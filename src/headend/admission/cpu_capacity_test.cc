@@ -32,6 +32,27 @@ TEST(CpuCapacityTest, DividesCalibratedCoresAmongTheNodesThatShareThem) {
   EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(0, 0), true, 2).node_mbit, 8000, 1);
 }
 
+TEST(CpuCapacityTest, SurvivorsInheritNoTimeFromADeadNodeOnAnotherMachine) {
+  // Eight machines, each with one node of each of eight groups.
+  std::map<GroupIndex, GroupView> groups;
+  for (uint32_t index = 0; index < 64; ++index) {
+    groups[index / 8].config.add_slots();
+    proto::CpuStatus& cpu = *groups[index / 8].slots.emplace_back().status.mutable_cpu() = MakeStatus(0, 0);
+    cpu.set_pool_id(index % 8);
+  }
+  EXPECT_NEAR(8 * EstimateCpuCapacity(groups, 0).node_mbit, 16'000, 1);
+}
+
+TEST(CpuCapacityTest, AGroupGetsOnlyWhatABusierGroupLeavesOfTheirPool) {
+  // Group 1 uses 60% of the pool's 16,000 Mbit/s, so 20% remain below kCpuUtilization.
+  std::map<GroupIndex, GroupView> groups;
+  for (uint32_t index = 0; index < 16; ++index) {
+    groups[index / 8].config.add_slots();
+    *groups[index / 8].slots.emplace_back().status.mutable_cpu() = index < 8 ? MakeStatus(0, 0) : MakeStatus(1200, 0.15);
+  }
+  EXPECT_NEAR(kCpuUtilization * 7 * EstimateCpuCapacity(groups, 0).node_mbit, 0.2 * 16'000, 1);
+}
+
 TEST(CpuCapacityTest, MeasuredCostReplacesTheCalibration) {
   EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(125, 0.0625), true).node_mbit, 10'000, 1);
   EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(250, 0.125), true).node_mbit, 4000, 1);
