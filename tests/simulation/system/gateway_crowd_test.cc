@@ -103,6 +103,8 @@ class LargeGatewayCrowdTest : public GatewayCrowdTest {
 TEST_F(LargeGatewayCrowdTest, TwoThousandPlayersChangeQualityTogetherBesideADeadNode) {
   StartViewers(/*gateway_mbit=*/2000, /*rendition_count=*/3, /*crowd_size=*/2000, /*start_interval=*/1ms);
   ASSERT_EQ(crowd_.size(), 2000);
+  // The admissions take over the minute after which an unused one ends. A request fails if that happens while it runs.
+  world_.RunFor(65s);
   PrepareQualityChanges({5, 7, 10});
   GetNode(3).Kill();
   const double fetch_count = gateway_->CountFetches();
