@@ -6,6 +6,8 @@ namespace {
 // If too many slots stay faulty for this long, a head-end may know other addresses or another replica. A
 // viewer probes only its senders, so an overdue unit beside one faulty slot may be all that it sees of the others.
 constexpr Duration kRenewalDelay = 1s;
+// After a deferral, the viewer probes its senders again, and overloaded nodes need seconds to answer.
+constexpr Duration kDeferralMemory = 4s;
 
 }  // namespace
 
@@ -29,7 +31,9 @@ void ExclusionController::Update() {
   const TimePoint now = session_.loop.Now();
   if (now >= renewal_time_) {
     renewal_time_ = TimePoint::max();
-    if (!links.is_suspended() && (!links.IsGroupReadable() || IsUnitOverdue()))
+    // A group that defers the stream explains the overdue unit, and redirects the viewer if the stream moves.
+    const bool is_deferred = now < requester_.deferral_end_time() + kDeferralMemory;
+    if (!links.is_suspended() && (!links.IsGroupReadable() || (IsUnitOverdue() && !is_deferred)))
       renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   const SlotMask faulty_slots = links.GetFaultySlots();
@@ -45,8 +49,9 @@ void ExclusionController::Update() {
   if (new_slots != 0) {
     requester_.ExcludeSlots(slots);
   } else {
+    session_.reporter.QueueForSenders();
     session_.state.SetExcludedSlots(slots, now);
-    session_.reporter.QueueForAll();
+    session_.reporter.QueueForSenders();
   }
   // A node that does not receive its exclusion would keep sending, so it must answer or lose its connection.
   for (SlotIndex slot = 0; slot < links.group_size(); ++slot) {

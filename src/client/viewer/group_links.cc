@@ -10,6 +10,9 @@ namespace {
 
 // For a subscription or a probe. The group needs 0.6 s to suspect a node, so a pause of 4 s closes no connection.
 constexpr Duration kAnswerTimeout = 4s;
+// For a probe that has reached its node's kernel while the whole group is slow. New connections would not be read any
+// sooner, and their handshakes would take the CPU time that the nodes need to catch up.
+constexpr Duration kSlowGroupAnswerTimeout = 20s;
 // The backoff is this much longer while the stream can do without the slot.
 constexpr int kUnneededBackoffFactor = 3;
 // In a burst of starts, the handshakes that no first frame needs follow those that one does. The delay is below the
@@ -202,7 +205,7 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   if (!link.channel || link.probe_time) return;
   link.probe_time = now;
   link.unanswered_probe_count = 1;
-  link.is_fenced = false;
+  link.is_fenced = link.is_probe_queued = false;
   report.set_is_probe(true);
   link.channel->Send(report);
   StartTimer();
@@ -293,12 +296,22 @@ void GroupLinks::UpdateSuspectedSlots() {
   }
 }
 
+bool GroupLinks::IsGroupSlow() const {
+  SlotMask silent_slots = GetFaultySlots();
+  for (const Link& link : links_) {
+    if (link.is_group_late) return true;
+    if (link.probe_time) silent_slots |= GetSlotBit(link.slot);
+  }
+  return !scheme_.CanTolerate(silent_slots);
+}
+
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
   if (link.state == LinkState::kSubscribed) {
     if (!link.probe_time) return TimePoint::max();
     // An answer may wait behind data, but the data of a suspected or excluded node is of no use.
     if (link.is_fenced || HasSlot(suspected_slots_, link.slot)) return *link.probe_time + kAnswerTimeout;
-    return std::max(*link.probe_time, link.channel->last_receive_time()) + kAnswerTimeout;
+    const TimePoint silence_time = std::max(*link.probe_time, link.channel->last_receive_time());
+    return silence_time + (link.is_probe_queued ? kSlowGroupAnswerTimeout : kAnswerTimeout);
   }
   if (HasSlot(deferred_slots_, link.slot)) return deferral_end_time_;
   if (link.state == LinkState::kClosed) {
@@ -324,6 +337,11 @@ void GroupLinks::OnTimerExpired() {
   if (now >= deferral_end_time_) OpenDeferredLinks();
   for (Link& link : links_) {
     if (now < GetActionTime(link)) continue;
+    if (link.state == LinkState::kSubscribed && IsGroupSlow()) {
+      const SendStatistics statistics = link.channel->GetSendStatistics();
+      link.is_probe_queued = statistics.in_flight_bytes + statistics.unsent_bytes == 0;
+      if (now < GetActionTime(link)) continue;
+    }
     if (link.state == LinkState::kClosed) {
       OpenLink(link, /*is_reconnection=*/true);
     } else {

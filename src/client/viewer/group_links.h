@@ -108,6 +108,7 @@ class GroupLinks {
     size_t payload_byte_count = 0;        // Without the incomplete slice.
     size_t initial_byte_count = 0;        // When the connection was opened.
     bool is_fenced = false;               // Applies while probe_time is set.
+    bool is_probe_queued = false;         // Likewise. See kSlowGroupAnswerTimeout.
     bool is_redirected = false;           // The end of the connection is then no reason to exclude the slot.
     bool is_group_late = false;
     SlotMask suspected_slots = 0;   // As this node reports them.
@@ -121,6 +122,8 @@ class GroupLinks {
   void OpenLink(Link& link, bool is_reconnection);
   void HandleView(Link& link, const proto::GroupView& view);
   void UpdateSuspectedSlots();
+  // Returns whether the nodes' answers are late in general, so that one which is missing says little about its node.
+  [[nodiscard]] bool IsGroupSlow() const;
   [[nodiscard]] TimePoint GetActionTime(const Link& link) const;
   void StartTimer();
   void OnTimerExpired();

@@ -97,6 +97,29 @@ TEST_F(GroupLinksTest, AnExcludedNodeCannotKeepItsConnectionBySendingData) {
   EXPECT_EQ(links.failed_slots() & 0b0011, 0b0010);
 }
 
+TEST_F(GroupLinksTest, KeepsTheConnectionsOfAGroupThatReadsItsProbesLate) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  world.RunFor(50ms);
+  const std::array channels{AnswerSubscription(0, config), AnswerSubscription(1, config), AnswerSubscription(2, config),
+                            AnswerSubscription(3, config)};
+  links.Probe(0, {});
+  links.Probe(1, {});
+  world.RunFor(19s);
+  EXPECT_EQ(links.failed_slots(), 0);
+  world.RunFor(2s);
+  EXPECT_EQ(links.failed_slots(), 0b0011);
+}
+
+TEST_F(GroupLinksTest, ClosesTheConnectionOfTheOnlyNodeThatDoesNotAnswer) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  world.RunFor(50ms);
+  const std::array channels{AnswerSubscription(0, config), AnswerSubscription(1, config), AnswerSubscription(2, config),
+                            AnswerSubscription(3, config)};
+  links.Probe(0, {});
+  world.RunFor(4100ms);
+  EXPECT_EQ(links.failed_slots(), 0b0001);
+}
+
 TEST_F(GroupLinksTest, TheAnswerToAnEarlierProbeDoesNotConfirmAnExclusion) {
   links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
   world.RunFor(50ms);

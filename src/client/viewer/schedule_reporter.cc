@@ -7,7 +7,10 @@
 namespace stripecast {
 namespace {
 
+// A node closes a connection without reports.
 constexpr Duration kKeepaliveInterval = 10s;
+// Covers the way of a report to a node, and the early start of a long unit.
+constexpr Duration kSenderReportLead = 1s;
 
 }  // namespace
 
@@ -17,10 +20,34 @@ ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, co
       state_(state),
       assembler_(assembler),
       links_(links),
-      keepalive_timer_(loop.CreateTimer([this] { QueueForAll(); })),
+      due_timer_(loop.CreateTimer([this] { QueueDueReports(); })),
       last_quorum_slot_(loop.GenerateRandom() % kMaxGroupSize) {
-  report_times_.fill(loop.Now());
-  keepalive_timer_->StartAfter(kKeepaliveInterval);
+  due_times_.fill(loop.Now() + kKeepaliveInterval);
+  due_timer_->StartAfter(kKeepaliveInterval);
+}
+
+void ScheduleReporter::QueueForSenders() {
+  if (state_.schedule().state() != proto::Schedule::PLAYING) return QueueForAll();
+  const TimePoint now = loop_.Now();
+  for (UnitIndex unit = assembler_.next_unit(); unit < state_.timeline().unit_count(); ++unit) {
+    const Duration delay = state_.planner().GetReleaseTime(unit) - state_.GetPlayhead(now) - kSenderReportLead;
+    if (delay > kKeepaliveInterval) break;
+    for (const UnitPlan& plan : state_.planner().ListPlans(unit))
+      due_times_[plan.sender] = std::min(due_times_[plan.sender], now + delay);
+  }
+  QueueDueReports();
+}
+
+void ScheduleReporter::QueueDueReports() {
+  TimePoint next_time = TimePoint::max();
+  for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
+    if (due_times_[slot] <= loop_.Now()) {
+      QueueForSlot(slot);
+    } else {
+      next_time = std::min(next_time, due_times_[slot]);
+    }
+  }
+  if (next_time != TimePoint::max()) due_timer_->StartAt(next_time);
 }
 
 void ScheduleReporter::QueueForQuorum() {
@@ -54,11 +81,11 @@ void ScheduleReporter::Flush() {
     }
     links_.Send(slot, message);
     message.clear_experience();
-    report_times_[slot] = loop_.Now();
+    due_times_[slot] = loop_.Now() + kKeepaliveInterval;
   }
   recipients_ = 0;
   if (links_.is_suspended()) links_.SetSuspended(message.schedule().state() == proto::Schedule::PAUSED);
-  keepalive_timer_->StartAt(std::ranges::min(std::span(report_times_).first(links_.group_size())) + kKeepaliveInterval);
+  due_timer_->StartAt(std::ranges::min(std::span(due_times_).first(links_.group_size())));
 }
 
 proto::ViewerMessage ScheduleReporter::MakeReport() const {

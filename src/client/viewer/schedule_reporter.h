@@ -18,6 +18,9 @@ class ScheduleReporter {
 
   void QueueForAll() { QueueReport(~SlotMask{0}); }
   void QueueForSlot(SlotIndex slot) { QueueReport(GetSlotBit(slot)); }
+  // For a change that matters only to the senders of units. Each node gets a report shortly before its next unit is
+  // released, unless it has had one by then. When all viewers act at once, that spares the nodes most of the messages.
+  void QueueForSenders();
   // Selects healthy nodes in rotation: a write quorum, and one more while a failure may still be unnoticed.
   void QueueForQuorum();
   // Sends the queued report, if any, now.
@@ -27,16 +30,17 @@ class ScheduleReporter {
 
  private:
   void QueueReport(SlotMask recipients);
+  void QueueDueReports();
 
   EventLoop& loop_;
   const StreamState& state_;
   const UnitAssembler& assembler_;
   GroupLinks& links_;
-  std::unique_ptr<Timer> keepalive_timer_;  // A node closes a connection without reports.
+  std::unique_ptr<Timer> due_timer_;
   ExperienceReporter experience_{loop_};
   SlotMask recipients_ = 0;
   SlotIndex last_quorum_slot_;
-  std::array<TimePoint, kMaxGroupSize> report_times_;
+  std::array<TimePoint, kMaxGroupSize> due_times_;  // Of each slot's next report.
   Lifetime lifetime_;
 };
 

@@ -144,6 +144,7 @@ void UnitRequester::ExcludeSlots(SlotMask slots) {
     if (retry.is_queued) previous_plans[unit].clear();
   }
 
+  session_.reporter.QueueForSenders();  // The previous ones, which must not send what others now do.
   session_.predictor.RecordPartialSlices();
   session_.state.SetExcludedSlots(slots, session_.loop.Now());
   for (const auto& [unit, plans] : previous_plans) {
@@ -154,7 +155,7 @@ void UnitRequester::ExcludeSlots(SlotMask slots) {
     }
     session_.state.SetRequests(unit, revised_plans);
   }
-  session_.reporter.QueueForAll();
+  session_.reporter.QueueForSenders();
   on_redirect_();
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kCloseInterval = 60s;
 // Each chunk is checksummed while it is still in the L2 cache.
 constexpr size_t kChunkLength = size_t{256} << 10;
 constexpr size_t kMaxInlineLength = size_t{8} << 20;
+// A shorter read costs less than its transfer to another thread, which on a saturated core also waits for a time slice.
+constexpr size_t kMinThreadedLength = size_t{96} << 10;
 
 }  // namespace
 
@@ -78,7 +80,9 @@ void FileReader::InvalidatePath(const std::string& path) {
 }
 
 void FileReader::RunQueuedRequest() {
-  if (!threads_.TryRunInline([this] { queued_requests_.front()->ReadCachedChunks(); })) {
+  if (queued_requests_.front()->length < kMinThreadedLength) {
+    queued_requests_.front()->ReadCachedChunks();
+  } else if (!threads_.TryRunInline([this] { queued_requests_.front()->ReadCachedChunks(); })) {
     // A saturated loop may run only one of these tasks in each iteration, so none is left to wait for its own.
     for (std::unique_ptr<Request>& request : std::exchange(queued_requests_, {})) ReadOnIoThread(std::move(request));
     return;

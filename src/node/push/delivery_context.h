@@ -4,6 +4,7 @@
 #include "node/push/delivery_statistics.h"
 #include "node/push/experience_inbox.h"
 #include "node/push/health_monitor.h"
+#include "node/push/lease_waiters.h"
 #include "node/push/load_monitor.h"
 #include "node/push/reconstruction_cache.h"
 #include "node/push/session_budgets.h"
@@ -28,6 +29,8 @@ struct DeliveryContext {
   SessionBudgets& session_budgets;
   ReconstructionCache& reconstructions;
   StartPacer& start_pacer;
+  InputScheduler& input_scheduler;
+  LeaseWaiters& lease_waiters;
 };
 
 }  // namespace stripecast

@@ -99,6 +99,10 @@ void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {
   // A node that has just been replaced may have heard only from its successor, which sends nothing yet.
   const int min_peer_count = own_slot != 0 ? 1 : GetMajority(membership_.GetGroupConfig().slots_size());
   if (!detector_.NeedsProbe(now) || std::ssize(peer_loads) < min_peer_count || is_needed) return;
+  // In a shortfall of the group, any node would fail the probe, and excluding one would add to the others' load.
+  if (!detector_.is_lagging() && load.is_late() &&
+      2 * std::ranges::count_if(peer_loads, &proto::NodeLoad::is_late) > std::ssize(peer_loads))
+    return;
   std::ranges::sort(peer_loads, {}, &proto::NodeLoad::egress_bytes_per_second);
   probe_.Start(std::min<double>(kMaxProbeRateShare * max_bytes_per_second_,
                                 peer_loads[peer_loads.size() / 2].egress_bytes_per_second()),

@@ -41,7 +41,8 @@ class HealthMonitorTest : public DataPathFixture {
                          store_,
                          data_path_,
                          {.probe_viewers = [] {}, .on_partitioned = [this] { ++partition_count_; }}};
-  LoadMonitor load_monitor_{node_.loop(), membership_, data_path_,
+  InputScheduler input_scheduler_{node_.loop()};
+  LoadMonitor load_monitor_{node_.loop(), membership_, data_path_, input_scheduler_,
                             [this](const proto::NodeLoad& load) { monitor_.Update(load); }};
   std::list<FlowReceiver> receivers_;
 };
@@ -87,7 +88,8 @@ class ReplacedNodeTest : public HealthMonitorTest {
 
 TEST_F(ReplacedNodeTest, UnconfirmedBytesDoNotPassItsProbe) {
   // Fills the link for over a minute.
-  data_path_.egress().SendPaced(1 << 30, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
+  data_path_.egress().SendPaced(
+      1 << 30, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
   EXPECT_FALSE(world_.RunUntil([&] { return !membership_.is_lagging; }, 1min));
 }
 

@@ -38,21 +38,27 @@ constexpr Duration kMaxDeliveryGap = 500ms;
 // Covers the viewers' hold-down, and the units that are released during it.
 constexpr Duration kFaultMemory = 20s;
 
+// Peers' requests do not wait behind viewers' messages, so background work would take the CPU time that those need.
+constexpr Duration kMaxSpareInputDelay = 50ms;
+
 // Refilling the buffers of shed streams takes at most this long once no node has a long queue of their units.
 constexpr Duration kRecoveryDuration = 10s;
 
 }  // namespace
 
 LoadMonitor::LoadMonitor(EventLoop& loop, Membership& membership, DataPath& data_path,
-                         Callback<const proto::NodeLoad&> on_measured)
+                         const InputScheduler& input_scheduler, Callback<const proto::NodeLoad&> on_measured)
     : loop_(loop),
       membership_(membership),
       data_path_(data_path),
+      input_scheduler_(input_scheduler),
       on_measured_(std::move(on_measured)),
       timer_(loop_.CreateTimer([this] { Update(); })) {
   proto::NodeLoad load;
   load.set_capacity_share(1);
   membership.SetLoad(load);
+  data_path.disk_scheduler().SetBackgroundCondition(
+      [this] { return input_scheduler_.GetDelay() < kMaxSpareInputDelay; });
   timer_->StartAfter(kHeartbeatInterval);
 }
 
@@ -114,7 +120,8 @@ void LoadMonitor::Update() {
     if (!HasSlot(group_load_.reachable_slots, slot)) unreachable_times_[slot] = now;
   }
 
-  if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s) empty_queue_time_ = now;
+  if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s && !input_scheduler_.IsBacklogged())
+    empty_queue_time_ = now;
   if (group_load_.is_short_of_capacity && std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
     spdlog::warn("this node's group sends less than its configured rate, and admits no new viewers");
   }
@@ -154,7 +161,7 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
                                    : disk.queue().FindAdmissionCutoff(1, now);
   if (cutoff != kNoCutoff) load.set_admission_cutoff(cutoff);
   load.set_is_late(cutoff != kNoCutoff || disk.queue().IsBehindSchedule(kMinSlack, now) ||
-                   GetBacklog(WorkClass::kDeferred) > kMaxDeferredBacklog);
+                   GetBacklog(WorkClass::kDeferred) > kMaxDeferredBacklog || input_scheduler_.IsBacklogged());
   return load;
 }
 

@@ -6,6 +6,7 @@
 #include "node/push/group_load.h"
 #include "node/push/pause_meter.h"
 #include "node/reconstruction/data_path.h"
+#include "node/scheduling/input_scheduler.h"
 
 namespace stripecast {
 
@@ -14,8 +15,11 @@ namespace stripecast {
 class LoadMonitor {
  public:
   // `on_measured` runs after each measurement. The referents must outlive the monitor.
-  LoadMonitor(EventLoop& loop, Membership& membership, DataPath& data_path,
+  LoadMonitor(EventLoop& loop, Membership& membership, DataPath& data_path, const InputScheduler& input_scheduler,
               Callback<const proto::NodeLoad&> on_measured);
+  LoadMonitor(const LoadMonitor&) = delete;
+  LoadMonitor& operator=(const LoadMonitor&) = delete;
+  ~LoadMonitor() { data_path_.disk_scheduler().SetBackgroundCondition(nullptr); }
 
   [[nodiscard]] const GroupLoad& group_load() const { return group_load_; }
   // Returns the class in which a scheduled unit of `slot` is reconstructed. Admission reserves reconstructions only for
@@ -42,6 +46,7 @@ class LoadMonitor {
   EventLoop& loop_;
   Membership& membership_;
   DataPath& data_path_;
+  const InputScheduler& input_scheduler_;
   Callback<const proto::NodeLoad&> on_measured_;
   GroupLoad group_load_;
   PauseMeter pause_meter_;

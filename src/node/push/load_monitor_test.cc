@@ -14,7 +14,8 @@ class LoadMonitorTest : public DataPathFixture {
     }
   }
 
-  LoadMonitor monitor_{node_.loop(), membership_, data_path_, [](const proto::NodeLoad&) {}};
+  InputScheduler input_scheduler_{node_.loop()};
+  LoadMonitor monitor_{node_.loop(), membership_, data_path_, input_scheduler_, [](const proto::NodeLoad&) {}};
 };
 
 TEST_F(LoadMonitorTest, ABurstThatSlackAbsorbsIsOnlyABacklog) {
@@ -38,6 +39,30 @@ TEST_F(LoadMonitorTest, ALateNodeShedsTheNewestStreamOnlyIfNoExclusionWouldHelp)
 
   world_.RunFor(10s);
   EXPECT_FALSE(monitor_.group_load().is_late);
+}
+
+TEST_F(LoadMonitorTest, ABacklogOfInputMakesTheNodeLateAndHoldsBackARebuild) {
+  int finished_task_count = 0;
+  node_.host().cpu_costs.seconds_per_call = 1e-3;
+  for (int index = 0; index < 2000; ++index) {
+    input_scheduler_.QueueTask([&] {
+      node_.loop().ChargeCall(0);
+      ++finished_task_count;
+    });
+  }
+  world_.RunFor(500ms);
+  EXPECT_TRUE(membership_.load.is_late());
+
+  std::map<WorkClass, int> read_counts;
+  for (const WorkClass work_class : {WorkClass::kRebuild, WorkClass::kScheduled})
+    QueueReads(2 * kReadDuration, {work_class, node_.loop().Now() + 5s},
+               [&, work_class] { ++read_counts[work_class]; });
+  ASSERT_TRUE(world_.RunUntil([&] { return finished_task_count >= 1990; }));
+  EXPECT_EQ(read_counts[WorkClass::kScheduled], 2);
+  EXPECT_EQ(read_counts[WorkClass::kRebuild], 0);
+  world_.RunFor(500ms);
+  EXPECT_EQ(read_counts[WorkClass::kRebuild], 2);
+  EXPECT_FALSE(membership_.load.is_late());
 }
 
 TEST_F(LoadMonitorTest, RemembersForTwentySecondsThatASlotReachedNoViewer) {

@@ -14,6 +14,8 @@ constexpr Duration kActivationRetryInterval = 1s;
 // Keeps the viewer from reconnecting while the manifest loads.
 constexpr Duration kLoadingNoticeInterval = 200ms;
 constexpr Duration kDeferral = 1s;
+// While CPU time is short, a viewer's probes and their answers must cost less than the reports of one that plays.
+constexpr Duration kBackloggedDeferral = 4s;
 // A position report is parsed within it, without an allocation.
 constexpr size_t kArenaBlockLength = 1024;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
@@ -28,10 +30,11 @@ proto::ViewingSample::Kind GetSampleKind(proto::Schedule::State state) {
 }  // namespace
 
 Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
-                           std::unique_ptr<Connection> connection)
+                           std::unique_ptr<InputScheduler::ScheduledConnection> connection)
     : context_(context),
       owner_(owner),
       id_(id),
+      connection_(*connection),
       owned_channel_(std::make_unique<Channel>(context.node.runtime.loop, std::move(connection))),
       idle_timer_(context.node.runtime.loop.CreateTimer([this] { OnIdleTimerExpired(); })),
       activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
@@ -41,6 +44,7 @@ Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_
 
 void Subscription::Notify(const proto::NodeMessage& message, bool is_probe) {
   if (!pusher_) return;
+  pusher_->ScheduleRead();
   if (is_probe) pusher_->RecordProbe(message.ByteSizeLong());
   channel_.Send(message);
 }
@@ -61,6 +65,7 @@ void Subscription::AddToForecast(ExcessForecast& forecast) const {
 
 void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   const TimePoint now = channel_.last_receive_time();
+  receive_time_ = now - connection_.TakeDelay();
   context_.data_path.egress().RecordControlPacket(now);
   if (const auto charged = budget_ ? budget_->ChargeMessage(now) : Result<>(); !charged) return Reject(charged.error());
   if (channel_.queued_byte_count() > kMaxOutputBacklog)
@@ -76,6 +81,7 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   deferred_message_ = message;
   if (is_authenticated_) return;
   if (!message.subscribe().gateway_token().empty()) {
+    connection_.Unschedule();
     owner_.AdoptGateway(std::move(owned_channel_), message.subscribe());
     return End();
   }
@@ -160,6 +166,8 @@ void Subscription::SendNotice() {
   const bool is_group_late = context_.load_monitor.group_load().is_late;
   message.mutable_notice()->set_is_group_late(is_group_late);
   if (pusher_ && is_group_late && pusher_->IsDeferred()) message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
+  if (pusher_ && is_group_late && context_.input_scheduler.IsBacklogged())
+    message.mutable_notice()->set_deferral_ms(kBackloggedDeferral / 1ms);
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }
@@ -194,7 +202,9 @@ void Subscription::Activate(const ReplicaHandle& replica, const ReplicaHandle& a
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
 
-  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, audio, own_slot, channel_, *budget_);
+  pusher_ =
+      std::make_unique<StreamPusher>(context_, ticket_, replica, audio, own_slot, channel_, connection_, *budget_);
+  connection_.SetQueueHandler([this] { pusher_->ScheduleRead(); });
   ApplyMessage(std::exchange(deferred_message_, {}));
 }
 
@@ -206,7 +216,7 @@ void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
   if ((message.has_position() || is_closed) && message.position().unit() < pusher_->timeline().unit_count())
     RecordPosition(message);
   if (is_closed) return End();
-  if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
+  if (const auto applied = pusher_->ApplyMessage(message, receive_time_); !applied) return Reject(applied.error());
 
   const uint32_t available_level = GetAvailableMirrorLevel();
   if (ticket_.has_prefix_xor() && available_level > schedule.mirror_level()) {
@@ -242,7 +252,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
   std::optional<TimePoint> new_phase;
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
       schedule.state() == proto::Schedule::PLAYING) {
-    new_phase = channel_.last_receive_time() - playhead;
+    new_phase = receive_time_ - playhead;
   }
   const auto media_time =
       message.has_position() ? std::optional(pusher_->timeline().GetStartTime(position.unit())) : std::nullopt;

@@ -22,7 +22,8 @@ class Subscription final : private Channel::Handler {
     virtual void OnEnded(Subscription& subscription) = 0;
   };
 
-  Subscription(const DeliveryContext& context, Owner& owner, uint64_t id, std::unique_ptr<Connection> connection);
+  Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
+               std::unique_ptr<InputScheduler::ScheduledConnection> connection);
 
   // Sends a message that may be dropped if the viewer is not subscribed.
   // With `is_probe`, its delivery counts as evidence that this node reaches viewers.
@@ -32,6 +33,10 @@ class Subscription final : private Channel::Handler {
   void AddToForecast(ExcessForecast& forecast) const;
 
   [[nodiscard]] bool IsStalledSince(TimePoint time) const { return pusher_ && pusher_->stall_time() <= time; }
+  // See StreamPusher.
+  [[nodiscard]] Duration GetTimeUntilNeeded(SlotMask slots) const {
+    return pusher_ ? pusher_->GetTimeUntilNeeded(slots) : Duration::max();
+  }
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
 
@@ -58,11 +63,13 @@ class Subscription final : private Channel::Handler {
   const DeliveryContext& context_;
   Owner& owner_;
   uint64_t id_;
+  InputScheduler::ScheduledConnection& connection_;  // Valid until the channel closes.
   std::unique_ptr<Channel> owned_channel_;
   Channel& channel_ = *owned_channel_;
   std::shared_ptr<SessionBudget> budget_;  // Set by the authentication.
   std::unique_ptr<Timer> idle_timer_;
 
+  TimePoint receive_time_;      // Of the last message.
   uint64_t clock_epoch_ = 0;    // Of the last position report.
   uint64_t marker_digest_ = 0;  // When available_mirror_level_ was read.
   uint32_t available_mirror_level_ = 0;

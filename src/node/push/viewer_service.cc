@@ -10,16 +10,26 @@ namespace {
 // The forecast takes about a microsecond for each viewer.
 constexpr Duration kMinExcessInterval = 300ms;
 constexpr Duration kExcessIntervalPerViewer = 500us;
+// So does the search for stalled viewers, which runs when CPU time may be short.
+constexpr Duration kStallIntervalPerViewer = 250us;
 // Long enough for a status report to carry the cutoff to the group's owner.
 constexpr Duration kStallCutoffDuration = 2s;
 // A shorter shortfall empties no buffer. Viewers' congested paths lower the links' estimates briefly, and stall them.
 constexpr Duration kMinStallingShortfall = 2s;
+// The messages of one batch of a broadcast take about a millisecond.
+constexpr size_t kMaxBroadcastBatchCount = 32;
+// Also for viewers that need no suspected slot, since the view has the group's addresses and key as well.
+constexpr Duration kMaxBroadcastDuration = 20s;
+// The time in which a viewer hears a majority of the nodes, and tells a unit's new sender.
+constexpr Duration kBroadcastLead = 1s;
 
 }  // namespace
 
 ViewerService::ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store,
                              PositionService& positions, DataPath& data_path)
-    : load_monitor_(context.runtime.loop, membership, data_path,
+    : input_scheduler_(context.runtime.loop),
+      lease_waiters_(context.runtime.loop, positions),
+      load_monitor_(context.runtime.loop, membership, data_path, input_scheduler_,
                     [this](const proto::NodeLoad& load) { HandleLoad(load); }),
       experience_inbox_(context),
       health_monitor_(context, membership, store, data_path,
@@ -29,9 +39,9 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       upload_limiter_(data_path.egress().max_bytes_per_second(), context.runtime.loop.Now()),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
       start_pacer_(membership, data_path.egress().max_bytes_per_second()),
-      context_{context,          membership,        store,           positions,   data_path,
-               load_monitor_,    experience_inbox_, health_monitor_, statistics_, reservations_,
-               session_budgets_, reconstructions_,  start_pacer_},
+      context_{context,          membership,        store,           positions,        data_path,
+               load_monitor_,    experience_inbox_, health_monitor_, statistics_,      reservations_,
+               session_budgets_, reconstructions_,  start_pacer_,    input_scheduler_, lease_waiters_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
@@ -45,7 +55,9 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
 void ViewerService::AddConnection(std::unique_ptr<Connection> connection) {
   if (subscriptions_.size() == kMaxConnectionCount) return;
   const uint64_t id = ++last_subscription_id_;
-  subscriptions_.try_emplace(id, context_, static_cast<Subscription::Owner&>(*this), id, std::move(connection));
+  subscriptions_.try_emplace(
+      id, context_, static_cast<Subscription::Owner&>(*this), id,
+      std::make_unique<InputScheduler::ScheduledConnection>(input_scheduler_, std::move(connection)));
 }
 
 proto::DeliveryStatus ViewerService::GetStatus() const {
@@ -75,7 +87,8 @@ void ViewerService::HandleLoad(const proto::NodeLoad& load) {
 void ViewerService::UpdateStallCutoff(TimePoint now) {
   if (now >= stall_cutoff_end_time_) stall_cutoff_ = kNoCutoff;
   if (!load_monitor_.group_load().is_short_of_capacity) full_capacity_time_ = now;
-  if (now < full_capacity_time_ + kMinStallingShortfall) return;
+  if (now < full_capacity_time_ + kMinStallingShortfall || now < stall_update_time_) return;
+  stall_update_time_ = now + (kStallIntervalPerViewer * std::ssize(attached_subscriptions_));
   std::vector<AdmissionTime> admission_times;
   ptrdiff_t stalled_count = 0;
   for (const auto& [id, subscription] : attached_subscriptions_) {
@@ -87,7 +100,7 @@ void ViewerService::UpdateStallCutoff(TimePoint now) {
   std::ranges::nth_element(admission_times, first_excess);
   if (*first_excess > stall_cutoff_) return;
   stall_cutoff_ = *first_excess - 1;
-  stall_cutoff_end_time_ = now + kStallCutoffDuration;
+  stall_cutoff_end_time_ = stall_update_time_ + kStallCutoffDuration;
 }
 
 double ViewerService::ForecastExcessRate() const {
@@ -150,19 +163,35 @@ void ViewerService::AnnounceView(bool is_probe) {
   broadcast_.emplace(BroadcastView());
 }
 
+Task<> ViewerService::WaitForBroadcastTurn(TimePoint deadline) {
+  std::unique_ptr<Timer> timer;
+  const auto turn = CallAsync([&](auto on_turn) {
+    timer = context_.node.runtime.loop.CreateTimer(on_turn);
+    input_scheduler_.QueueTask(on_turn);
+  });
+  timer->StartAt(deadline);
+  co_return co_await turn;
+}
+
 Task<> ViewerService::BroadcastView() {
   EgressScheduler& egress = context_.data_path.egress();
   const Priority highest_priority{.work_class = WorkClass::kScheduled};
   const size_t packet_length = view_message_.ByteSizeLong() + kControlPacketLength;
-  const uint64_t end_id = last_subscription_id_ + 1;
-  for (uint64_t next_id = 0; next_id < end_id && !subscriptions_.empty();) {
-    const size_t batch_length = egress.LimitSliceLength(packet_length * subscriptions_.size());
+  const TimePoint start_time = context_.node.runtime.loop.Now();
+  std::vector<std::pair<Duration, uint64_t>> recipients;
+  for (const auto& [id, subscription] : subscriptions_)
+    recipients.emplace_back(subscription.GetTimeUntilNeeded(view_message_.view().suspected_slots()), id);
+  std::ranges::sort(recipients);
+  for (auto recipient = recipients.begin(); recipient != recipients.end();) {
+    if (!is_probing_)
+      co_await WaitForBroadcastTurn(start_time + std::min(recipient->first, kMaxBroadcastDuration) - kBroadcastLead);
+    const size_t batch_length = egress.LimitSliceLength(
+        packet_length * std::min<size_t>(recipients.end() - recipient, kMaxBroadcastBatchCount));
     co_await CallAsync(&EgressScheduler::Acquire, egress, batch_length, highest_priority);
-    auto entry = subscriptions_.lower_bound(next_id);
-    for (size_t length = 0; length < batch_length && entry != subscriptions_.end(); length += packet_length) {
-      entry++->second.Notify(view_message_, is_probing_);
+    for (size_t length = 0; length < batch_length && recipient != recipients.end(); length += packet_length) {
+      if (const auto entry = subscriptions_.find(recipient++->second); entry != subscriptions_.end())
+        entry->second.Notify(view_message_, is_probing_);
     }
-    next_id = entry == subscriptions_.end() ? end_id : entry->first;
   }
   view_message_.mutable_view()->clear_config();
   is_probing_ = false;

@@ -47,8 +47,13 @@ class ViewerService final : private Subscription::Owner {
   // Sends the view to every viewer. See Subscription::Notify for `is_probe`.
   void AnnounceView(bool is_probe = false);
   // Paced, because a packet on every connection at once overflows the link's queue, and so does each retransmission.
+  // It takes much CPU time, so the viewers that soon need a suspected slot go first, and the others after all input.
   Task<> BroadcastView();
+  // Ends when the input that waits now has been read, or at `deadline`.
+  Task<> WaitForBroadcastTurn(TimePoint deadline);
 
+  InputScheduler input_scheduler_;
+  LeaseWaiters lease_waiters_;
   LoadMonitor load_monitor_;
   ExperienceInbox experience_inbox_;
   HealthMonitor health_monitor_;
@@ -70,6 +75,7 @@ class ViewerService final : private Subscription::Owner {
   TimePoint excess_update_time_;
   AdmissionTime stall_cutoff_ = kNoCutoff;
   TimePoint stall_cutoff_end_time_;
+  TimePoint stall_update_time_;
   TimePoint full_capacity_time_;  // Of the last load without a shortfall.
   bool is_probing_ = false;       // Applies to the current broadcast.
   std::optional<Task<>> broadcast_;

@@ -78,6 +78,7 @@ void DiskScheduler::MeasureServiceRate() {
     payload_meter_ = capacity_meter_ = ServiceRateMeter(max_bytes_per_second_, loop_.Now());
   }
   queue_.set_bytes_per_second(payload_meter_.rate_share() * max_bytes_per_second_);
+  StartOperations();  // Nothing else may, if only background work has waited for CPU time.
 }
 
 void DiskScheduler::SetAdmissionCutoff(AdmissionTime cutoff) {
@@ -103,7 +104,12 @@ DiskScheduler::OperationId DiskScheduler::Enqueue(Priority priority, size_t byte
 void DiskScheduler::StartOperations() {
   while (!operations_.empty() && active_read_count_ < max_active_read_count_) {
     const TimePoint now = loop_.Now();
-    WorkQueue::Job& job = *queue_.SelectJob(now);
+    WorkQueue::Job* const selected_job = queue_.SelectJob(now, !has_spare_cpu_time_ || has_spare_cpu_time_());
+    if (selected_job == nullptr) {
+      was_queue_empty_ = true;  // Work that is held back shows no limit of the disk or the link.
+      return;
+    }
+    WorkQueue::Job& job = *selected_job;
     if (egress_.IsSaturated(job.priority)) return;
     queue_.Remove(job);
     queue_.RecordService(job, job.remaining_bytes, now);

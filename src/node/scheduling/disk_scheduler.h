@@ -44,6 +44,10 @@ class DiskScheduler {
   // Both apply to the link's queue too; see WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff);
   void SetSlackUse(SlackUse slack_use);
+  // Rebuilds and idle work start only while `has_spare_cpu_time` returns true, or while it is null.
+  void SetBackgroundCondition(std::function<bool()> has_spare_cpu_time) {
+    has_spare_cpu_time_ = std::move(has_spare_cpu_time);
+  }
 
   [[nodiscard]] const WorkQueue& queue() const { return queue_; }
   // Returns the configured rate of the link or the disk, whichever is less.
@@ -74,6 +78,7 @@ class DiskScheduler {
   double read_overhead_bytes_;  // What the disk transfers in 1 / disk_iops.
   double max_bytes_per_second_;
   WorkQueue queue_;
+  std::function<bool()> has_spare_cpu_time_;
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   int active_read_count_ = 0;
   ServiceRateMeter payload_meter_;

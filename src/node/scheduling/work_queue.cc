@@ -1,6 +1,7 @@
 #include "node/scheduling/work_queue.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "protocol/capacity.h"
@@ -76,17 +77,19 @@ AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now, D
   return first_shed == candidates.end() ? kNoCutoff : (*first_shed)->priority.admission_time - 1;
 }
 
-WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
+WorkQueue::Job* WorkQueue::SelectJob(TimePoint now, bool includes_background) const {
   Job* const startup = GetFirstJob(WorkClass::kStartup);
   if (slack_use_ == SlackUse::kOverdueStartup && startup != nullptr &&
       now - startup->priority.deadline > kOverdueStartupWait && HasSlack(slack_guard_ / 2, 0s, now)) {
     return startup;
   }
-  Job* preferred = rebuild_bytes_.GetBalance(now) > 0 ? GetFirstJob(WorkClass::kRebuild) : nullptr;
+  Job* preferred =
+      includes_background && rebuild_bytes_.GetBalance(now) > 0 ? GetFirstJob(WorkClass::kRebuild) : nullptr;
   if (preferred == nullptr) preferred = startup;
   if (preferred == nullptr && slack_use_ >= SlackUse::kDeferred) preferred = GetFirstJob(WorkClass::kDeferred);
   if (preferred != nullptr && HasSlack(slack_guard_, 0s, now)) return preferred;
-  for (const ClassQueue& queue : queues_) {
+  const size_t class_count = includes_background ? queues_.size() : std::to_underlying(WorkClass::kRebuild);
+  for (const ClassQueue& queue : std::span(queues_).first(class_count)) {
     if (!queue.jobs.empty()) return queue.jobs.begin()->second;
   }
   return nullptr;

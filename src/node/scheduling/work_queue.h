@@ -57,8 +57,8 @@ class WorkQueue {
   // with `slack` to spare.
   [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now, Duration slack = {}) const;
 
-  // Returns the job to serve next, or nullptr if there is none.
-  [[nodiscard]] Job* SelectJob(TimePoint now) const;
+  // Returns the job to serve next, or nullptr if there is none. Background jobs are those from kRebuild on.
+  [[nodiscard]] Job* SelectJob(TimePoint now, bool includes_background = true) const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
   // Returns the time that the jobs of the class of `priority` need; for scheduled ones, up to its deadline.

@@ -1,0 +1,96 @@
+#include "tests/simulation/system/continuity_fixture.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kGroupSize = 8;
+constexpr int kViewerCount = 1200;
+constexpr int kTitleCount = 6;
+// Of a socket or the disk. The viewers then take 62% of each node's CPU time, and nearly all of it beside a dead node.
+constexpr double kSecondsPerCall = 1e-3;
+
+// A group whose limit is the CPU time for its viewers' messages.
+class CpuOverloadTest : public ContinuityFixture {
+ protected:
+  CpuOverloadTest() : ContinuityFixture(MakeUnmirroredPlan()) {
+    for (int index = 0; index < kTitleCount; ++index)
+      SaveTitle(std::vector<size_t>(600, 1000), 2s, fmt::format("film-{}", index));
+    for (int index = 0; index < kViewerCount; ++index) {
+      StartPlayer(1e8, 3000, 2s * (index * 7 % 500), fmt::format("film-{}", index % kTitleCount));
+      world_.RunFor(5ms);
+    }
+    world_.RunFor(5s);
+    SetCpuShare(1);
+    world_.RunFor(4s);
+  }
+
+  static ClusterPlan MakeUnmirroredPlan() {
+    ClusterPlan plan = MakePlan(kGroupSize);
+    plan.headend.catalog.mirrors = "off";
+    return plan;
+  }
+
+  // A `share` of 0 pauses the nodes.
+  void SetCpuShare(double share) {
+    for (SimulatedServer* node : cluster_.ListServers("node")) {
+      node->SetPaused(share == 0);
+      if (share > 0) node->host().cpu_costs = {.seconds_per_call = kSecondsPerCall / share};
+    }
+  }
+
+  template <typename Count>
+  [[nodiscard]] Count SumEvents(Count EventCounter::* counter) const {
+    Count sum = 0;
+    for (const Player& player : players_) sum += player.events.*counter;
+    return sum;
+  }
+
+  // Each viewer must start a unit in every 2 s of `duration`.
+  void ExpectAllPlayFor(Duration duration) {
+    const int stall_count = SumEvents(&EventCounter::stall_count);
+    const int played_count = SumEvents(&EventCounter::played_count);
+    world_.RunFor(duration);
+    EXPECT_EQ(SumEvents(&EventCounter::stall_count), stall_count);
+    EXPECT_EQ(SumEvents(&EventCounter::played_count) - played_count, kViewerCount * (duration / 2s));
+  }
+};
+
+TEST_F(CpuOverloadTest, ADeadNodeStallsNoViewer) {
+  GetNode(3).Kill();
+  ExpectAllPlayFor(20s);
+}
+
+TEST_F(CpuOverloadTest, ASilentNodeStallsNoViewer) {
+  GetNode(3).SetPaused(true);
+  ExpectAllPlayFor(20s);
+}
+
+TEST_F(CpuOverloadTest, ThreeSecondsWithAFifthOfTheCpuTimeStallNoViewer) {
+  SetCpuShare(0.2);
+  world_.RunFor(3s);
+  SetCpuShare(1);
+  ExpectAllPlayFor(14s);
+  EXPECT_EQ(SumEvents(&EventCounter::stall_count), 0);
+}
+
+TEST_F(CpuOverloadTest, UnitsGoBeforeReportsThatNoLongerFit) {
+  SetCpuShare(0.5);
+  ExpectAllPlayFor(20s);
+}
+
+class CpuRecoveryTest : public CpuOverloadTest, public testing::WithParamInterface<double> {};
+
+TEST_P(CpuRecoveryTest, AllViewersPlaySixSecondsAfterAShortfall) {
+  SetCpuShare(GetParam());
+  world_.RunFor(10s);
+  ASSERT_GT(SumEvents(&EventCounter::stall_count), kViewerCount / 2);
+  SetCpuShare(1);
+  world_.RunFor(6s);
+  ExpectAllPlayFor(14s);
+  EXPECT_EQ(SumEvents(&EventCounter::discarded_byte_count), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CpuShares, CpuRecoveryTest, testing::Values(0, 0.05, 0.2));
+
+}  // namespace
+}  // namespace stripecast
