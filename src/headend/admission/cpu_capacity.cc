@@ -102,7 +102,8 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     const double pool_mbit = ExtrapolateWork(pool.work_mbit, pool_utilization, cpu.pool_core_count() * core_mbit);
     // Other groups keep the streams that they admitted while this one was idle, also beyond their equal parts.
     const double free_share = 1 - ((pool.work_mbit - pool.group_work_mbit) / (kCpuUtilization * pool_mbit));
-    const double node_share = std::min(std::max(equal_share, busy_share), std::max(free_share / pool.group_node_count, kMinCalibratedShare * equal_share));
+    const double node_share = std::min(std::max(equal_share, busy_share),
+                                       std::max(free_share / pool.group_node_count, kMinCalibratedShare * equal_share));
     // Survivors inherit the parts of dead nodes, but only of those that cannot be in another pool.
     const double survivor_factor = std::max(pool.group_node_count / layout.GetSurvivorCount(), 1.0);
     capacity.node_mbit = std::min({capacity.node_mbit, pool_mbit * node_share * survivor_factor,

@@ -48,7 +48,8 @@ TEST(CpuCapacityTest, AGroupGetsOnlyWhatABusierGroupLeavesOfTheirPool) {
   std::map<GroupIndex, GroupView> groups;
   for (uint32_t index = 0; index < 16; ++index) {
     groups[index / 8].config.add_slots();
-    *groups[index / 8].slots.emplace_back().status.mutable_cpu() = index < 8 ? MakeStatus(0, 0) : MakeStatus(1200, 0.15);
+    *groups[index / 8].slots.emplace_back().status.mutable_cpu() =
+        index < 8 ? MakeStatus(0, 0) : MakeStatus(1200, 0.15);
   }
   EXPECT_NEAR(kCpuUtilization * 7 * EstimateCpuCapacity(groups, 0).node_mbit, 0.2 * 16'000, 1);
 }

@@ -88,8 +88,7 @@ class ReplacedNodeTest : public HealthMonitorTest {
 
 TEST_F(ReplacedNodeTest, UnconfirmedBytesDoNotPassItsProbe) {
   // Fills the link for over a minute.
-  data_path_.egress().SendPaced(
-      1 << 30, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
+  data_path_.egress().SendPaced(1 << 30, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
   EXPECT_FALSE(world_.RunUntil([&] { return !membership_.is_lagging; }, 1min));
 }
 

@@ -13,7 +13,8 @@ constexpr Duration kMaxInputDelay = 10s;
 }  // namespace
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-                           const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel, InputScheduler::ScheduledConnection& connection, SessionBudget& budget)
+                           const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel,
+                           InputScheduler::ScheduledConnection& connection, SessionBudget& budget)
     : loop_(context.node.runtime.loop),
       connection_(connection),
       budget_(budget),
@@ -93,7 +94,8 @@ void StreamPusher::ScheduleRead() {
     if (delay > kMaxInputDelay) return;
     const bool may_take_over =
         HasSlot(suspected_slots & ~planner.GetExcludedSlots(unit), planner.GetStoringSlot(unit)) &&
-        planner.PlanRequest(unit, /*is_reconstructed=*/true, /*epoch=*/0, /*offset=*/0, suspected_slots).sender == own_slot_;
+        planner.PlanRequest(unit, /*is_reconstructed=*/true, /*epoch=*/0, /*offset=*/0, suspected_slots).sender ==
+            own_slot_;
     if (may_take_over || (!is_playing && delay > 0s && planner.FindPlan(unit, own_slot_))) {
       update_time_ = std::min(update_time_, now + std::max<Duration>(delay, 0s));
       return timer_.StartAt(update_time_);

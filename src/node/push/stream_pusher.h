@@ -13,7 +13,8 @@ class StreamPusher {
  public:
   // `audio` is null unless the ticket has an audio_replica_id. The referents of the arguments must outlive the pusher.
   StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-               const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel, InputScheduler::ScheduledConnection& connection, SessionBudget& budget);
+               const ReplicaHandle& audio, SlotIndex own_slot, Channel& channel,
+               InputScheduler::ScheduledConnection& connection, SessionBudget& budget);
 
   // `receive_time` may be seconds ago, if the message has waited for its turn or for the manifest.
   Result<> ApplyMessage(const proto::ViewerMessage& message, TimePoint receive_time);
@@ -46,7 +47,7 @@ class StreamPusher {
   InputScheduler::ScheduledConnection& connection_;
   SessionBudget& budget_;
   SlotIndex own_slot_;
-  TimePoint update_time_;  // When UpdateDeliveries must run next.
+  TimePoint update_time_;        // When UpdateDeliveries must run next.
   TimePoint demotion_end_time_;  // Until then, the units of the current seek get only spare capacity.
   TimePoint stall_time_ = TimePoint::max();
   bool is_waiting_for_lease_ = false;
