@@ -80,14 +80,20 @@ void FileReader::InvalidatePath(const std::string& path) {
 }
 
 void FileReader::RunQueuedRequest() {
-  if (queued_requests_.front()->length < kMinThreadedLength) {
-    queued_requests_.front()->ReadCachedChunks();
-  } else if (!threads_.TryRunInline([this] { queued_requests_.front()->ReadCachedChunks(); })) {
+  const auto token = lifetime_.GetToken();
+  if (!threads_.TryRunInline([this] { queued_requests_.front()->ReadCachedChunks(); })) {
     // A saturated loop may run only one of these tasks in each iteration, so none is left to wait for its own.
-    for (std::unique_ptr<Request>& request : std::exchange(queued_requests_, {})) ReadOnIoThread(std::move(request));
+    for (std::unique_ptr<Request>& request : std::exchange(queued_requests_, {})) {
+      if (request->length >= kMinThreadedLength) {
+        ReadOnIoThread(std::move(request));
+        continue;
+      }
+      request->ReadCachedChunks();
+      FinishCachedRead(std::move(request));
+      if (token.expired()) return;
+    }
     return;
   }
-  const auto token = lifetime_.GetToken();
   FinishCachedRead(std::move(queued_requests_.front()));
   if (token.expired()) return;
   queued_requests_.pop_front();
