@@ -68,7 +68,7 @@ def test_preparation_waits_for_a_track_that_a_copy_lacks(start_cluster: StartClu
     for language in ("de", "fr", "es"):
         (subtitles := tmp_path / f"later.{language}.srt").write_text(SUBTITLES)
         with cluster.spawn_cli("tracks", "add", "film", subtitles) as addition:
-            while addition.poll() is None:
+            while addition.poll() is None or list_complete_groups(cluster) != {0, 1}:
                 status = cluster.request("GET", "/v1/titles/film/preparation").json
                 assert (status["fits"], status["groups"]) == (True, [0, 1])
         assert addition.returncode == 0

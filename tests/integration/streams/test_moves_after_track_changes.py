@@ -1,5 +1,7 @@
 """A stream whose ticket covers a removed track still leaves its group."""
 
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from tests.support.api_calls import get_stream, list_group_nodes
 from tests.support.fixture_types import StartCluster
 from tests.support.gateway_playback import start_playback
+from tests.support.isolation import KnownIssue
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, H264, SUBTITLES, TWO_LANGUAGES, encode_media
 from tests.support.polling import wait_until
@@ -48,6 +51,35 @@ def test_drain_moves_a_playback_without_removed_subtitles_and_metadata(cluster: 
     assert playback.can_fetch_segment(9)
 
 
+def test_drain_keeps_a_removed_dub_for_a_playback_that_plays_it(cluster: LocalCluster) -> None:
+    playback = start_playback(cluster, "film")
+    playback.report_position(2, "paused")
+    playback.fetch_required_file("0/2/1.m4s")
+    group = get_stream(cluster, playback.stream_id)["group"]
+    remove_tracks(cluster, audio=1)
+    cluster.run("groups", "drain", group)
+
+    def has_copy_moved() -> bool:
+        replicas = cluster.request("GET", "/v1/titles/film").json["replicas"]
+        return all(entry["is_retiring"] for entry in replicas if entry["replica"]["group"] == group)
+
+    wait_until(has_copy_moved, "another group has the drained copy", 60)
+    time.sleep(1)  # The owner looks for streams to move every 100 ms.
+    playback.fetch_required_file("0/2/20.m4s")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: head-ends do not know a player's audio track")
+def test_drain_moves_a_playback_that_does_not_play_a_removed_dub(cluster: LocalCluster) -> None:
+    playback = start_playback(cluster, "film")
+    playback.report_position(2, "paused")
+    playback.fetch_required_file("0/1/1.m4s")
+    remove_tracks(cluster, audio=1)
+    try:
+        cluster.run("groups", "drain", get_stream(cluster, playback.stream_id)["group"], "--wait", timeout_s=15)
+    except subprocess.TimeoutExpired as error:
+        raise KnownIssue() from error
+
+
 @pytest.mark.parametrize("failed_node_count", [2, 4])
 def test_playback_leaves_a_lost_group_without_removed_video_and_audio(
     cluster: LocalCluster, failed_node_count: int
@@ -58,8 +90,14 @@ def test_playback_leaves_a_lost_group_without_removed_video_and_audio(
     group = get_stream(cluster, playback.stream_id)["group"]
     remove_tracks(cluster, video=0, audio=1)
     cluster.kill_processes(*list_group_nodes(cluster, group)[:failed_node_count])
-    wait_until(lambda: all(playback.fetch_file(path, 30)[0] == 200 for path in paths), "the playback continues", 40)
-    assert get_stream(cluster, playback.stream_id)["group"] != group
+
+    def has_moved() -> bool:
+        """The surviving nodes may have the segments' units, so a response alone shows no move."""
+        can_play = all(playback.fetch_file(path, 30)[0] == 200 for path in paths)
+        return can_play and get_stream(cluster, playback.stream_id).get("group", group) != group
+
+    wait_until(has_moved, "the playback continues in another group", 40)
+    assert all(playback.fetch_file(f"{track}/25.m4s")[0] == 200 for track in ("1/0", "0/1"))
 
 
 @pytest.mark.parametrize(("group_size", "failed_node_count"), [(4, 4), (6, 2)])
