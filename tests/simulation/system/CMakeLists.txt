@@ -16,8 +16,10 @@ add_test(NAME move_simulation COMMAND stripecast-simulate --moves --seed $<IF:$<
                                       --count $<IF:$<CONFIG:Release>,50,5>)
 add_test(NAME position_simulation COMMAND stripecast-simulate --positions --seed $<IF:$<CONFIG:Release>,1,1001>
                                           --count $<IF:$<CONFIG:Release>,50,5>)
+add_test(NAME copy_simulation COMMAND stripecast-simulate --copies --seed $<IF:$<CONFIG:Release>,1,1001>
+                                      --count $<IF:$<CONFIG:Release>,50,5>)
 set(simulations system_simulation rollback_simulation disk_simulation shard_simulation move_simulation
-                position_simulation)
+                position_simulation copy_simulation)
 if(CMAKE_BUILD_TYPE STREQUAL Release)
   set_tests_properties(${simulations} PROPERTIES RUN_SERIAL ON)
 else()

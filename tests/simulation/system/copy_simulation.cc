@@ -116,7 +116,8 @@ class CopyWorkload {
 
   Task<> RepeatStep(Duration max_delay, std::function<Task<>()> run_step) {
     while (!is_stopping_) {
-      co_await SleepFor(process_.loop(), random_.DrawDuration({}, random_.DrawBoolean() ? 10ms : max_delay));
+      const Duration delay = random_.DrawDuration({}, random_.DrawBoolean() ? 10ms : max_delay);
+      co_await SleepFor(process_.loop(), delay);
       co_await run_step();
     }
     co_return {};

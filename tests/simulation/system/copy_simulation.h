@@ -5,7 +5,7 @@
 namespace stripecast {
 
 // Changes the tracks of one title and replaces another, both prepared with two copies, while groups are drained and
-// servers fail. Checks after each change of the catalog that no data has fewer copies than it had to keep.
+// servers fail. Checks throughout that no data has fewer copies than it had to keep.
 void RunCopyPhases(SimulatedWorld& world);
 
 }  // namespace stripecast
