@@ -1104,6 +1104,8 @@ components:
               available_until_unix_s: {type: integer}
               is_saved: {type: boolean, description: False if the name has no title at present.}
               is_deleted: {type: boolean, x-internal: true, description: True if its last title was deleted.}
+              title_id: {type: string, x-internal: true, description: Only if is_deleted.}
+              last_version: {type: integer, x-internal: true, description: Only if is_deleted.}
     StreamList:
       description: From the latest start or resume to the earliest.
       content:
@@ -1432,6 +1434,7 @@ components:
         max_link_streams: {x-internal: true, type: integer, description: "If not 0, the request gets `resource_exhausted` while `link_id` has this many other active streams."}
         end_unix_s: {type: integer, description: "If not 0, the viewer gets no media from then on, and its renewals get 403."}
         max_height: {type: integer, description: "If not 0, the ticket covers no higher picture, in pixels. It fails with 403 if none remains, or if the title's tracks are interleaved."}
+        has_start_position: {x-internal: true, type: boolean, description: "A player that reports has asked for `start_s`, so the account's positions count it even if it is 0."}
         allow_stale_position: {type: boolean, description: "As for a resume, for the stream of a repeated `idempotency_key`."}
         admission_id:
           type: string

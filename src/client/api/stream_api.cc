@@ -133,6 +133,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   if (request.adaptivity.is_download) message.set_delivery(proto::Ticket::DOWNLOAD);
   message.set_end_unix_s(request.end_unix_s);
   message.set_max_height(request.max_height);
+  message.set_has_start_position(request.has_start_position);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_,

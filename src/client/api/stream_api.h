@@ -44,6 +44,7 @@ struct AdmissionRequest {
   int64_t link_signed_unix_ms = 0;
   int64_t end_unix_s = 0;
   uint32_t max_height = 0;
+  bool has_start_position = false;
   std::function<bool()> is_aborted;  // See ApiRequest.
 };
 

@@ -17,7 +17,8 @@ bool MayBeDuplicate(const proto::StreamRecord& record) {
 // A stale copy may lack the reports that its group has.
 bool MayHavePosition(const proto::StreamRecord& record) {
   const PositionVersion version = GetPositionVersion(record);
-  return record.position_us() != 0 || version.generation != 0 || version.sequence != 0 || record.may_be_stale();
+  return record.viewer().has_start_position() || record.position_us() != 0 || version.generation != 0 ||
+         version.sequence != 0 || record.may_be_stale();
 }
 
 bool CountsTowardLimit(const proto::StreamRecord& record) {

@@ -30,7 +30,7 @@ uint64_t GetUsedStartEpoch(const proto::StreamRecord& record);
 
 void SortByLatestStart(RecordList& records);
 // Sorts by GetUsedStartEpoch, from the latest, and keeps the order of the streams that no viewer has used. A stream
-// that started at 0 and has had no report has no position, so it follows all streams that have one.
+// that started at 0 only by default and has had no report has no position, so it follows all streams that have one.
 void SortByLatestUse(RecordList& records);
 
 // Of the streams of one admission_id, removes those without a viewer if another has had one. Sorts the result by

@@ -182,6 +182,7 @@ void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
   record.mutable_ticket()->set_stream_id(std::to_underlying(id));
   record.set_released_epoch(reservation->resume_epoch);
   quorum_.WriteRecord(record);
+  MergeStreamRecord(record, unsynced_releases_[id]);
   table_.RecordClose(id, context_.loop.GetWallTime());
   table_.EraseReservation(id);
   on_change_(id);
@@ -249,6 +250,7 @@ void ReservationTracker::FinishPollRound() {
   for (const StreamId id : std::exchange(unknown_ids_, {})) ReconcileStream(id, [](const Result<>&) {});
   // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
   if (!QuorumPolicy(scheme_).IsReadQuorum(std::exchange(answered_slots_, 0))) return;
+  SyncReleases();
   const AdmissionOptions& options = context_.options;
   const std::set<StreamId> unpaused_ids = std::exchange(unpaused_ids_, {});
   for (const StreamId id :
@@ -261,6 +263,14 @@ void ReservationTracker::FinishPollRound() {
   }
   for (const StreamId id : table_.ListDisconnectedPauses(options.reconnect_grace))
     pause_reads_.AddTask(ReadPauseState(id));
+}
+
+void ReservationTracker::SyncReleases() {
+  for (auto& [id, record] : std::exchange(unsynced_releases_, {})) {
+    quorum_.WriteRecord(record, lifetime_.Bind([this, record](const Result<proto::StreamRecord>& written) {
+      if (!written) MergeStreamRecord(record, unsynced_releases_[GetStreamId(record)]);
+    }));
+  }
 }
 
 Task<> ReservationTracker::ReadPauseState(StreamId id) {

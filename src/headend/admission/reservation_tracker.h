@@ -48,6 +48,9 @@ class ReservationTracker {
   void RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level);
   void RepriceRequestingStreams();
   void FinishPollRound();
+  // A release waits for no sync, so a crash of the nodes can undo it. Its stream would then be active for good, with no
+  // entry in the table to expire or revoke. One sync in each round covers all releases since the last.
+  void SyncReleases();
   // The polls may have missed a pause, its end or a close just before the gateway's connections ended.
   Task<> ReadPauseState(StreamId id);
 
@@ -69,6 +72,7 @@ class ReservationTracker {
   SlotMask answered_slots_ = 0;                // In this round.
   std::set<StreamId> unknown_ids_;             // Connected in this round, but not in the table.
   std::set<StreamId> unpaused_ids_;            // The next round releases those that have not been renewed by then.
+  StreamRecordMap unsynced_releases_;          // No write quorum is known to have them on disk.
   Lifetime lifetime_;
   TaskGroup pause_reads_;
   std::optional<Task<>> copy_search_;

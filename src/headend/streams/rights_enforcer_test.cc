@@ -245,6 +245,22 @@ TEST_F(RightsTest, AStreamWithoutAPositionDoesNotHideASavedOne) {
   EXPECT_EQ(FindListedPosition(), FormatId(later.stream_id));
 }
 
+TEST_F(RightsTest, ARequestedStartAtZeroIsAPosition) {
+  ReportPosition(StartViewer(/*max_streams=*/0), {.media_time = 40s, .is_closed = true});
+  const AdmissionRequest request{.title = "film", .account = "customer", .has_start_position = true};
+  const Admission later = world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); }).value();
+  ReportDownload(later, proto::DOWNLOAD_STATE_STARTED);
+  EXPECT_EQ(FindListedPosition(), FormatId(later.stream_id));
+}
+
+TEST_F(RightsTest, AReleaseThatNoNodeHasStoredIsRepeated) {
+  const Admission rental = AdmitRental(GetUnixTime() + 5).value();
+  while (CountReservations() != 0) world.RunFor(100us);
+  RestartNodes(kAllSlots);
+  world.RunFor(10s);
+  EXPECT_EQ(GetState(rental), "stopped");
+}
+
 TEST_F(RightsTest, ADownloadTakesNoCapacityUntilAViewerResumesIt) {
   const size_t capacity = FillGroup();
   const Admission download = AdmitDownload().value();

@@ -102,6 +102,7 @@ Result<Operation::Admit> MakeAdmission(const CatalogView& catalog, const proto::
   admit.set_title_version(version->version());
   admit.set_rendition(request.rendition());
   admit.set_has_prefix_xor(request.has_prefix_xor() && request.delivery() != proto::Ticket::DIRECT);
+  admit.set_has_start_position(request.has_start_position());
   admit.set_position_us(FromSeconds(request.start_s()).count());
   return admit;
 }

@@ -342,6 +342,7 @@ proto::StreamRecord MakeInitialRecord(const Operation::Admit& admit) {
   ticket.set_has_prefix_xor(admit.has_prefix_xor());
   AdoptViewer(admit.viewer(), record);
   record.mutable_viewer()->set_admission_id(admit.viewer().request_id());
+  record.mutable_viewer()->set_has_start_position(admit.has_start_position());
   return record;
 }
 
