@@ -173,7 +173,8 @@ void MarkerSender::SendGroupMarkers(const GroupView& group, size_t group_count) 
     if (active_count == 0) deliveries.next_title_id = title->first;
     if (AdvanceTitle(group, *title->second, requests)) ++active_count;
   }
-  for (auto& [slot, request] : requests) {
+  for (auto& [slot, batch] : requests) {
+    proto::PutMarkersRequest& request = batch.request;
     *request.mutable_target() = GetSlotTarget(group.config, slot);
     *request.mutable_stamp() = context_.store.state().stamp();
     SendRequest(GetSlotAddress(group.config, slot), request);
@@ -219,9 +220,12 @@ bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord
     const bool is_idle = send_time == next_send_times_.end();
     const bool has_failed = !is_idle && send_time->second != TimePoint::max();
     is_active |= !has_failed && !HasSlot(group.unreachable_slots | group.suspected_slots, slot);
-    if (!is_idle || requests[slot].markers_size() >= kMaxMarkersPerRequest) continue;
+    if (!is_idle) continue;
+    auto& [request, budget] = requests[slot];
+    if (request.markers_size() >= kMaxMarkersPerRequest || budget.IsFull()) continue;
     // The markers of one title travel together, so that a node does not learn of only some of its parts.
-    for (const proto::ReplicaRecord* replica : replicas) *requests[slot].add_markers() = MakeMarker(title, *replica);
+    for (const proto::ReplicaRecord* replica : replicas)
+      budget.AddItem((*request.add_markers() = MakeMarker(title, *replica)).ByteSizeLong());
   }
   return is_active;
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "headend/recovery/rollback_detector.h"
+#include "protocol/page_budget.h"
 
 namespace stripecast {
 
@@ -53,7 +54,11 @@ class MarkerSender {
     uint64_t revision;
     bool is_on_every_node;
   };
-  using Requests = std::map<SlotIndex, proto::PutMarkersRequest>;
+  struct Batch {
+    proto::PutMarkersRequest request;
+    PageBudget budget;
+  };
+  using Requests = std::map<SlotIndex, Batch>;
 
   // Fails with kUnavailable while a replaced version must stay, because its successor is not readable and may be
   // abandoned, or has yet to get its prepared copies.

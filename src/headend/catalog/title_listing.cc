@@ -7,6 +7,7 @@
 #include "headend/catalog/catalog_damage.h"
 #include "headend/catalog/title_rights.h"
 #include "protocol/auxiliary_kinds.h"
+#include "protocol/page_budget.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -98,12 +99,20 @@ Result<Json> ListTitles(const CatalogContext& context, const ApiCall& call) {
   const Result<Page> page = SelectNames(context, call, limit);
   if (!page) return ForwardError(page);
   header.set_next_after(std::string(page->next_after));
-  Json response = ConvertMessageToJson(header);
   const bool is_brief = call.GetParameter("brief") == "true";
+  Json titles = Json::array();
+  PageBudget budget;
   for (const std::string_view name : page->names) {
+    if (budget.IsFull()) {
+      header.set_next_after(std::string(page->names[titles.size() - 1]));
+      break;
+    }
     const proto::TitleInfo& version = *FindCurrentVersion(*context.store.index().FindByExactName(name));
-    response["titles"].push_back(is_brief ? DescribeBriefly(version) : ConvertMessageToJson(version));
+    titles.push_back(is_brief ? DescribeBriefly(version) : ConvertMessageToJson(version));
+    budget.AddItem(SerializeJson(titles.back()).size());
   }
+  Json response = ConvertMessageToJson(header);
+  response["titles"] = std::move(titles);
   return response;
 }
 

@@ -3,12 +3,12 @@
 #include <bit>
 
 #include "io/loop_tasks.h"
+#include "protocol/page_budget.h"
 #include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
-constexpr int kMarkerPageSize = 1000;
 constexpr size_t kMaxConcurrentUpdates = 256;
 constexpr Duration kDamageRecordTimeout = 3s;
 constexpr Duration kDamageCheckInterval = 50ms;
@@ -23,7 +23,7 @@ std::optional<decltype(GroupContents::replicas)> ListChangedReplicas(const Catal
     for (const proto::ReplicaRecord& replica : title->second->replicas()) {
       if (replica.info().group() == group) replicas[GetReplicaId(replica)] = title->second;
     }
-    if (std::cmp_greater(replicas.size(), kMarkerPageSize)) return std::nullopt;
+    if (replicas.size() > PageBudget::kMaxItemCount) return std::nullopt;
   }
   return replicas;
 }
@@ -99,12 +99,13 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
       request.known_state().catalog_id() == catalog_id ? request.known_state().sequence() : 0;
   uint64_t listed_sequence = detector_.GetConfirmedSequence();
   proto::MarkerPage page;
-  int scanned_count = 0;
+  size_t scanned_count = 0;
+  PageBudget budget;
   const auto changed_replicas = ListChangedReplicas(index, request.group(), known_sequence);
   const auto& replicas = changed_replicas ? *changed_replicas : index.GetGroupContents(request.group()).replicas;
   for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
     const auto& [id, title] = *it;
-    if (++scanned_count > kMarkerPageSize) {
+    if (++scanned_count > PageBudget::kMaxItemCount || budget.IsFull()) {
       page.set_next_after_replica_id(std::to_underlying(std::prev(it)->first));
       break;
     }
@@ -112,7 +113,7 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
     const proto::ReplicaRecord& replica = *index.FindReplica(id).record;
     if (sequence <= known_sequence || IsWriting(replica)) continue;
     if (marker_sender_.IsSendable(*title, replica)) {
-      *page.add_markers() = MakeMarker(*title, replica);
+      budget.AddItem((*page.add_markers() = MakeMarker(*title, replica)).ByteSizeLong());
       page.add_popularities(popularities[id]);
       continue;
     }

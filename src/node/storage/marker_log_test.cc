@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/storage/marker_sync.h"
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
 #include "tests/compatibility/stored_stamp.h"
@@ -50,6 +51,28 @@ class MarkerLogTest : public testing::Test {
   std::optional<SimulatedProcess> process_;
   std::optional<MarkerLog> log_;
 };
+
+TEST_F(MarkerLogTest, PagesOfLargeMarkersAreBoundedInBytes) {
+  constexpr int kMarkerCount = 400;
+  proto::ReplicaMarker marker;
+  marker.set_state(proto::REPLICA_STATE_SERVING);
+  marker.set_revision(1);
+  for (int revision = 0; revision < 400; ++revision)
+    marker.mutable_title()->add_track_revisions()->mutable_tracks()->Resize(128, 200);
+  for (int id = 1; id <= kMarkerCount; ++id) {
+    marker.mutable_replica()->set_replica_id(id);
+    log_->MergeMarker(marker);
+  }
+  proto::ListMarkersRequest request;
+  int listed_count = 0;
+  do {
+    const proto::MarkerPage page = ListMarkers(*log_, request);
+    EXPECT_LT(page.ByteSizeLong(), 2 << 20);
+    listed_count += page.markers_size();
+    request.set_after_replica_id(page.next_after_replica_id());
+  } while (request.after_replica_id() != 0);
+  EXPECT_EQ(listed_count, kMarkerCount);
+}
 
 TEST_F(MarkerLogTest, TheHighestRevisionWinsAndATombstoneIsFinal) {
   MergeMarker(1, 5);

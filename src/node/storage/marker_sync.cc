@@ -6,6 +6,7 @@
 
 #include "io/loop_tasks.h"
 #include "protocol/group_config.h"
+#include "protocol/page_budget.h"
 #include "protocol/slot_target.h"
 #include "rpc/rpc_tasks.h"
 
@@ -15,7 +16,6 @@ namespace {
 constexpr Duration kListTimeout = 10s;
 constexpr Duration kSyncInterval = 60s;
 constexpr Duration kRetryDelay = 250ms;
-constexpr int kPageSize = 1000;
 
 }  // namespace
 
@@ -24,7 +24,10 @@ proto::MarkerPage ListMarkers(const MarkerLog& log, const proto::ListMarkersRequ
   *page.mutable_stamp() = log.stamp();
   if (request.has_known_digest() && request.known_digest() == log.digest()) return page;
   auto entry = log.markers().upper_bound(ReplicaId{request.after_replica_id()});
-  for (; entry != log.markers().end() && page.markers_size() < kPageSize; ++entry) *page.add_markers() = entry->second;
+  for (PageBudget budget; entry != log.markers().end() && !budget.IsFull(); ++entry) {
+    *page.add_markers() = entry->second;
+    budget.AddItem(entry->second.ByteSizeLong());
+  }
   if (entry != log.markers().end()) page.set_next_after_replica_id(std::to_underlying(std::prev(entry)->first));
   return page;
 }
