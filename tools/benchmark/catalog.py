@@ -28,7 +28,7 @@ def measure_seconds(action: Callable[[], object]) -> float:
 def ingest_titles(cluster: LocalCluster, title_count: int) -> None:
     library = {"titles": title_count, "duration_s": [4, 4], "bitrate_mbit": [0.002, 0.002], "vbr_peak_ratio": 1}
     scenario_file, token_file = cluster.directory / "library.json", cluster.directory / "secrets" / "ingest.token"
-    scenario_file.write_text(json.dumps({"seed": 1, "library": library}))
+    scenario_file.write_text(json.dumps({"seed": 1, "library": library, "viewers": {}}))
     token_file.write_text(cluster.issue_token("ingest"))
     flags = [f"--headend={cluster.headend_urls[0]}", f"--token-file={token_file}", "--titles-per-thread=64"]
     run_program("ingest", scenario_file, "--threads=2", *flags, program="stripecast-load", timeout_s=3600)
