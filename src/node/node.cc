@@ -103,6 +103,7 @@ class NodeImpl final : public Node {
       if (!positions_->HasCopiedRecords()) status.mutable_storage()->clear_complete_epoch();
       // Viewers get nothing from a node without leases, so no peer may be taken out of service meanwhile.
       if (membership_->GetSlot() && !positions_->CheckLease()) status.mutable_storage()->set_has_unverified_data(true);
+      status.set_position_copy_error(positions_->DescribeCopyFailure());
       status.set_has_restored_log(positions_->HasRestoredLog());
       return status;
     });

@@ -20,6 +20,8 @@ std::string DescribeActivity(const Json& node) {
                        kFailedDiskRemedy);
   }
   if (const Json rebuild = node.value("rebuild", Json()); !rebuild.is_null()) {
+    if (rebuild.at("is_blocked") == true && rebuild.value("error", Json()).is_string())
+      return "blocked: " + FormatField(rebuild, "error");
     if (rebuild.at("total_bytes") == 0) return "checking its data";
     const Json& remaining_s = rebuild.at("remaining_s");
     return fmt::format("rebuilt {} of {}, ETA {}", FormatBytes(rebuild.at("done_bytes")),

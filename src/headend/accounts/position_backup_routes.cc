@@ -13,8 +13,9 @@
 namespace stripecast {
 namespace {
 
-// A page ends at the first bucket after this many rounds of requests to its group's nodes.
-constexpr int kPageRoundCount = 64;
+// A page ends after this many rounds of requests to its group's nodes, or with the round that reaches this size.
+constexpr int kPageRoundCount = 8;
+constexpr size_t kPageByteCount = 2 << 20;
 
 std::vector<SlotIndex> ListUnsuspectedSlots(const GroupView& group) {
   std::vector<SlotIndex> slots;
@@ -28,7 +29,7 @@ std::vector<SlotIndex> ListUnsuspectedSlots(const GroupView& group) {
 Result<Json> MakePage(const ClusterView& cluster, const proto::PositionBatch& batch, uint64_t next_cursor) {
   Json page = {{"batch", absl::Base64Escape(batch.SerializeAsString())}, {"groups", Json::array()}};
   for (const auto& [index, group] : cluster.GetGroups()) page["groups"].push_back(index);
-  const bool is_last = cluster.GetGroups().lower_bound(next_cursor / kBucketCount) == cluster.GetGroups().end();
+  const bool is_last = cluster.GetGroups().lower_bound(next_cursor / kEndCursor) == cluster.GetGroups().end();
   page["next_cursor"] = is_last ? 0 : next_cursor;
   return Result<Json>(std::in_place, std::move(page));
 }
@@ -124,25 +125,25 @@ std::optional<proto::StreamRecord> PositionBackupRoutes::SelectRecord(proto::Str
   return RestoreStreamRecord(std::move(stored));
 }
 
-// A cursor is a group's index times kBucketCount, plus a bucket.
+// A cursor is a group's index times kEndCursor, plus a KeyCursor.
 Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
-  uint32_t cursor = 0;
-  if (const std::string text = call.GetParameter("cursor"); !text.empty() && !absl::SimpleAtoi(text, &cursor))
+  uint64_t cursor = 0;
+  if (const std::string text = call.GetParameter("cursor");
+      !text.empty() && (!absl::SimpleAtoi(text, &cursor) || !std::in_range<GroupIndex>(cursor / kEndCursor)))
     co_return MakeError(ErrorCode::kInvalidArgument, "the parameter \"cursor\" must be the next_cursor of a page");
   const Result<> confirmed = co_await router_.ConfirmCatalog();
   if (!confirmed) co_return ForwardError(confirmed);
   proto::PositionBatch batch;
-  const auto next = context_.cluster.GetGroups().lower_bound(cursor / kBucketCount);
+  const auto next = context_.cluster.GetGroups().lower_bound(cursor / kEndCursor);
   if (next == context_.cluster.GetGroups().end()) co_return MakePage(context_.cluster, batch, cursor);
   const GroupIndex group = next->first;
-  const uint32_t first_bucket = std::max(cursor, group * kBucketCount) % kBucketCount;
-  const size_t node_count = next->second.config.slots_size();
-  GroupScan scan(context_, next->second.config, ListUnsuspectedSlots(next->second), first_bucket);
+  const KeyRange range{.begin = std::max(cursor, group * kEndCursor) % kEndCursor};
+  GroupScan scan(context_, next->second.config, ListUnsuspectedSlots(next->second), range);
 
   std::set<uint64_t> title_ids;
-  for (int count = 0; scan.next_bucket() < kBucketCount; ++count) {
-    if (count >= kPageRoundCount && scan.next_bucket() > first_bucket) break;
-    auto records = co_await scan.ReadRecords(node_count);
+  size_t byte_count = 0;
+  for (int count = 0; !scan.IsFinished() && count < kPageRoundCount && byte_count < kPageByteCount; ++count) {
+    auto records = co_await scan.ReadRecords();
     if (!records) co_return ForwardError(records);
     for (auto& [key, stored] : *records) {
       std::optional<proto::StreamRecord> record = SelectRecord(std::move(stored));
@@ -151,7 +152,7 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
       if (title == nullptr || GetNamedVersion(*title) == 0 || IsOfDeletedFilm(*title, record->ticket())) continue;
       record->set_position_us(LimitToCurrentVersion(*title, *record).count());
       if (GetMinRevocationEpoch(*record) <= title->rights().revocation_epoch()) record->set_is_revoked(true);
-      *batch.add_records() = std::move(*record);
+      byte_count += (*batch.add_records() = std::move(*record)).ByteSizeLong();
       if (!title_ids.insert(title->title_id()).second) continue;
       proto::PositionBatch::Title& entry = *batch.add_titles();
       entry.set_title_id(title->title_id());
@@ -159,7 +160,7 @@ Task<Json> PositionBackupRoutes::ListPositions(ApiCall call) {
       entry.set_first_version(title->first_version());
     }
   }
-  co_return MakePage(context_.cluster, batch, (group * kBucketCount) + scan.next_bucket());
+  co_return MakePage(context_.cluster, batch, (group * kEndCursor) + scan.next_cursor());
 }
 
 // The records and their copies in the shards have unrelated buckets. Separate requests let the client sort each kind,

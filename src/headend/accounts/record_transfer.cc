@@ -1,19 +1,11 @@
 #include "headend/accounts/record_transfer.h"
 
-#include <ranges>
-
 #include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
 
 constexpr int kRequestRecordCount = 2000;
-// A node returns its recently changed records of this many buckets with the first of them.
-constexpr uint32_t kBucketsPerRecentFile = 256;
-
-uint32_t GetLowestCursor(const std::map<SlotIndex, uint32_t>& cursors) {
-  return cursors.empty() ? kBucketCount : std::ranges::min(cursors | std::views::values);
-}
 
 Task<> ImportIntoGroup(StreamContext context, uint64_t import_id, GroupIndex target, const StreamRecordMap& records) {
   for (auto next = records.begin(); next != records.end() && !context.cluster.IsGroupRemoved(target);) {
@@ -43,43 +35,51 @@ Task<> ImportIntoGroup(StreamContext context, uint64_t import_id, GroupIndex tar
 }  // namespace
 
 GroupScan::GroupScan(StreamContext context, const proto::GroupConfig& config, std::span<const SlotIndex> slots,
-                     uint32_t first_bucket, std::span<const ShardIndex> shards)
-    : context_(context), config_(config), next_bucket_(first_bucket) {
+                     KeyRange range, std::span<const ShardIndex> shards)
+    : context_(context), config_(config), remaining_range_(range) {
   request_.set_group_id(config.group_id());
   request_.set_max_age_ms(kRevocationRetention / 1ms);
   request_.set_requires_current(true);
   request_.mutable_shards()->Add(shards.begin(), shards.end());
-  for (const SlotIndex slot : slots) cursors_[slot] = first_bucket - (first_bucket % kBucketsPerRecentFile);
+  for (const SlotIndex slot : slots) nodes_[slot].last_page = {range.begin, range.begin};
 }
 
-Task<StreamRecordMap> GroupScan::ReadRecords(size_t max_node_count) {
+Task<StreamRecordMap> GroupScan::ReadRecords() {
   std::map<SlotIndex, Task<proto::StreamPage>> calls;
-  request_.set_cursor(GetLowestCursor(cursors_));
-  for (const auto& [slot, cursor] : cursors_) {
-    if (cursor != request_.cursor() || calls.size() == max_node_count) continue;
+  for (const auto& [slot, progress] : nodes_) {
+    if (!progress.NeedsPage(remaining_range_.begin, remaining_range_.end)) continue;
+    request_.set_cursor(progress.last_page.end);
     calls.emplace(slot, CallNode<proto::StreamPage>(context_, config_.slots(static_cast<int>(slot)), request_,
                                                     kRecordTransferTimeout));
   }
+  std::string cause;
   for (const auto& [slot, call] : calls) {
     const auto page = co_await call;
     if (!page) {
-      cursors_.erase(slot);
+      cause = fmt::format("; {}: {}", config_.slots(static_cast<int>(slot)).node_name(), page.error().message);
+      nodes_.erase(slot);
       continue;
     }
     for (const proto::StreamRecord& record : page->records()) {
-      if (GetKeyBucket(GetStreamId(record)) >= next_bucket_) MergeStreamRecord(record, records_[GetStreamId(record)]);
+      if (remaining_range_.Contains(GetStreamId(record))) MergeStreamRecord(record, records_[GetStreamId(record)]);
     }
-    cursors_[slot] = std::max(next_bucket_, page->next_cursor() == 0 ? kBucketCount : page->next_cursor());
+    nodes_[slot].AddPage(DecodeNextCursor(page->next_cursor()));
   }
-  if (const uint32_t quorum = GetQuorumPolicy(config_).GetReadQuorum(); cursors_.size() < quorum) {
-    co_return MakeError(ErrorCode::kUnavailable, "fewer than {} nodes of group {} answer and have caught up", quorum,
-                        config_.group());
+  if (const uint32_t quorum = GetQuorumPolicy(config_).GetReadQuorum(); nodes_.size() < quorum) {
+    co_return MakeError(ErrorCode::kUnavailable, "fewer than {} nodes of group {} answer and have caught up{}", quorum,
+                        config_.group(), cause);
   }
-  next_bucket_ = std::max(next_bucket_, GetLowestCursor(cursors_));
-  StreamRecordMap passed;
-  while (!records_.empty() && GetKeyBucket(records_.begin()->first) < next_bucket_)
-    passed.insert(passed.end(), records_.extract(records_.begin()));
-  co_return passed;
+  remaining_range_.begin = remaining_range_.end;
+  for (const auto& [slot, progress] : nodes_)
+    remaining_range_.begin = std::min(remaining_range_.begin, progress.last_page.end);
+  co_return ExtractRecordsBefore(remaining_range_.begin, records_);
+}
+
+StreamRecordMap ExtractRecordsBefore(KeyCursor cursor, StreamRecordMap& records) {
+  StreamRecordMap extracted;
+  while (!records.empty() && GetKeyCursor(records.begin()->first) < cursor)
+    extracted.insert(extracted.end(), records.extract(records.begin()));
+  return extracted;
 }
 
 Task<> ImportRecords(StreamContext context, uint64_t import_id, RecordsByGroup batches) {

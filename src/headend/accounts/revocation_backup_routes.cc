@@ -1,6 +1,7 @@
 #include "headend/accounts/revocation_backup_routes.h"
 
 #include "base/task_completion.h"
+#include "io/loop_tasks.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -28,14 +29,27 @@ Result<StreamRecordMap> MakeRecords(const proto::RevocationList& list, WallTime 
   return records;
 }
 
+proto::RevocationList MakeList(const std::string& cluster_id, const StreamRecordMap& records) {
+  proto::RevocationList list;
+  list.set_cluster_id(cluster_id);
+  for (const auto& [id, record] : records) {
+    if (!RevokesUrls(record)) continue;
+    proto::RevocationList::Entry& entry = *list.add_revocations();
+    entry.set_id(std::to_underlying(id));
+    entry.set_revocation_unix_ms(record.link_revocation_unix_ms());
+    if (record.has_shard_entry()) entry.set_shard(record.shard_entry().shard());
+  }
+  return list;
+}
+
 }  // namespace
 
 RevocationBackupRoutes::RevocationBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards,
                                                StreamRegistry& registry)
     : context_(context), keys_(headend.keys), shards_(shards), registry_(registry) {
   headend.api.AddRoute("GET", "/v1/revocations", Role::kIngest, [this](const ApiCall& call) {
-    calls_.AddTask(ReportCompletion(ListRevocations(), [call](const Result<proto::RevocationList>& list) {
-      list ? call.Reply(ConvertMessageToJson(*list)) : call.Fail(ForwardError(list));
+    calls_.AddTask(ReportCompletion(ListRevocations(), [call](const Result<std::string>& text) {
+      text ? call.ReplyWithJsonText(*text) : call.Fail(ForwardError(text));
     }));
   });
   const ApiEndpoint endpoint{"/v1/revocations", ListFieldNames(proto::RevocationList())};
@@ -59,19 +73,14 @@ Task<ShardClient::BatchRead> RevocationBackupRoutes::ReadRevocations(const Strea
   co_return read;
 }
 
-Task<proto::RevocationList> RevocationBackupRoutes::ListRevocations() {
-  const auto read = co_await ReadRevocations();
+Task<std::string> RevocationBackupRoutes::ListRevocations() {
+  auto read = co_await ReadRevocations();
   if (!read) co_return ForwardError(read);
-  proto::RevocationList list;
-  list.set_cluster_id(keys_.cluster_id);
-  for (const auto& [id, record] : read->records) {
-    if (!RevokesUrls(record)) continue;
-    proto::RevocationList::Entry& entry = *list.add_revocations();
-    entry.set_id(std::to_underlying(id));
-    entry.set_revocation_unix_ms(record.link_revocation_unix_ms());
-    if (record.has_shard_entry()) entry.set_shard(record.shard_entry().shard());
-  }
-  co_return list;
+  const auto formatting =
+      ComputeOnWorker(context_.loop, [cluster_id = keys_.cluster_id, records = std::move(read->records)] {
+        return Result<std::string>(SerializeJson(ConvertMessageToJson(MakeList(cluster_id, records))));
+      });
+  co_return co_await formatting;
 }
 
 Task<size_t> RevocationBackupRoutes::RestoreRevocations(Json body) {

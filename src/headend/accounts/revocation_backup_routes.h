@@ -14,7 +14,8 @@ class RevocationBackupRoutes {
   RevocationBackupRoutes(HeadendContext headend, StreamContext context, ShardClient& shards, StreamRegistry& registry);
 
  private:
-  Task<proto::RevocationList> ListRevocations();
+  // Returns the JSON text of a RevocationList.
+  Task<std::string> ListRevocations();
   // Reads those with the keys of `records`, or all if that is null. Fails unless the answers cover every shard.
   Task<ShardClient::BatchRead> ReadRevocations(const StreamRecordMap* records = nullptr);
   // Returns the number of revocations that the cluster lacked. It needs every group, unless that is 0, as when a title

@@ -257,10 +257,19 @@ Task<> ShardBalancer::PublishMap(proto::ShardMap map) {
 }
 
 Task<> ShardBalancer::AccessAllGroups(proto::AccessShards request) {
-  std::vector<Task<QuorumRead>> calls;
-  for (const GroupIndex group : ListGroups(context_.cluster)) calls.push_back(shards_.AccessGroup(group, request));
-  const auto reads = co_await CollectResults(std::move(calls));
-  co_return reads ? Result<>() : ForwardError(reads);
+  google::protobuf::RepeatedPtrField<proto::StreamRecord> records;
+  records.Swap(request.mutable_records());
+  auto next = records.begin();
+  do {
+    request.clear_records();
+    for (PageBudget budget; next != records.end() && !budget.IsFull(); ++next)
+      budget.AddItem((*request.add_records() = std::move(*next)).ByteSizeLong());
+    std::vector<Task<QuorumRead>> calls;
+    for (const GroupIndex group : ListGroups(context_.cluster)) calls.push_back(shards_.AccessGroup(group, request));
+    const auto reads = co_await CollectResults(std::move(calls));
+    if (!reads) co_return ForwardError(reads);
+  } while (next != records.end());
+  co_return {};
 }
 
 Task<> ShardBalancer::WaitForMovers(uint64_t version) {

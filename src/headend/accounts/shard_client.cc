@@ -248,12 +248,28 @@ Task<ShardClient::BatchRead> ShardClient::ReadRevocations(const StreamRecordMap&
 }
 
 Task<ShardClient::BatchRead> ShardClient::ReadAllRevocations() {
-  proto::FindStreams request;
-  request.set_matches_revocations(true);
+  StreamRecordMap records;
   std::map<GroupIndex, Task<QuorumRead>> calls;
   for (const auto& [index, group] : context_.cluster.GetGroups())
-    calls.emplace(index, SearchGroup(context_, group.config, request));
-  return CollectAnswers(std::move(calls));
+    calls.emplace(index, ReadGroupRevocations(group.config, records));
+  auto read = co_await CollectAnswers(std::move(calls));
+  read->records = std::move(records);
+  co_return read;
+}
+
+Task<QuorumRead> ShardClient::ReadGroupRevocations(proto::GroupConfig config, StreamRecordMap& records) {
+  proto::FindStreams request;
+  request.set_matches_revocations(true);
+  QuorumRead summary{.is_current = true};
+  do {
+    const auto page = co_await SearchGroupPage(context_, config, request);
+    if (!page) co_return ForwardError(page);
+    for (const auto& [key, record] : page->records) MergeStreamRecord(record, records[key]);
+    summary.is_current &= page->is_current;
+    summary.relies_on_restored_disks |= page->relies_on_restored_disks;
+    request.set_cursor(EncodeNextCursor(page->next_cursor));
+  } while (request.cursor() != 0);
+  co_return summary;
 }
 
 }  // namespace stripecast

@@ -64,6 +64,8 @@ class ShardClient {
                                 ShardConsistency consistency);
   [[nodiscard]] Duration GetNodeHedgeDelay() const;
   void CallGroup(GroupIndex group, proto::AccessShards request, Completion<QuorumRead> done);
+  // Merges the revocations of `config` into `records`, one page in each step. The result has no records.
+  Task<QuorumRead> ReadGroupRevocations(proto::GroupConfig config, StreamRecordMap& records);
   Task<BatchRead> CollectAnswers(std::map<GroupIndex, Task<QuorumRead>> calls);
   // Merges `read` into `records`. Sets `cause` unless the result is kCurrent.
   ShardConsistency AddAnswer(GroupIndex group, const Result<QuorumRead>& read, StreamRecordMap& records,

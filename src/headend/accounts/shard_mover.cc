@@ -1,7 +1,5 @@
 #include "headend/accounts/shard_mover.h"
 
-#include <spdlog/spdlog.h>
-
 #include "headend/accounts/revocation_set.h"
 #include "headend/accounts/shard_entry.h"
 #include "io/loop_tasks.h"
@@ -11,6 +9,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kSpreadRetryDelay = 5s;
+// Between two pages of revocations. Every new owner spreads them all, while it also recovers its streams.
+constexpr Duration kSpreadPageInterval = 20ms;
 constexpr Duration kFenceTimeout = 2s;
 // A rebuilt entry goes to a random bucket, whose file a node rewrites for each request. Large batches share that cost.
 constexpr size_t kBatchRecordCount = 100'000;
@@ -37,6 +37,14 @@ Task<bool> HasFinishedMove(StreamContext context, ShardClient& shards, GroupInde
   co_return read->records[id].shard_map().version() >= version;
 }
 
+Duration ShardMover::ExtendRetryDelay(Duration delay, std::string_view action, const Error& error) {
+  if (delay < kSpreadRetryDelay && 2 * delay >= kSpreadRetryDelay) {
+    cluster_.RecordEvent("shard_copy_failing",
+                         fmt::format("group {}: cannot {}, and keeps retrying: {}", group_, action, error.message));
+  }
+  return std::min(2 * delay, kSpreadRetryDelay);
+}
+
 Task<> ShardMover::FollowMaps() {
   Duration delay = kCheckInterval;
   for (std::shared_ptr<const ShardTable> finished_table;;) {
@@ -45,9 +53,7 @@ Task<> ShardMover::FollowMaps() {
     if (table == nullptr || !table->IsMoving() || table == finished_table) continue;
     const Result<> moved = co_await MoveShards(*table);
     if (moved) finished_table = table;
-    delay = moved ? kCheckInterval : std::min(2 * delay, kSpreadRetryDelay);
-    if (delay == kSpreadRetryDelay)
-      spdlog::warn("cannot move the account shards of group {}: {}", group_, moved.error().message);
+    delay = moved ? kCheckInterval : ExtendRetryDelay(delay, "move the account shards", moved.error());
   }
 }
 
@@ -89,15 +95,15 @@ Task<std::vector<SlotIndex>> ShardMover::FenceNodes(const ShardTable& table) {
 Task<> ShardMover::CopyRecords(const ShardTable& table, const std::vector<ShardIndex>& moved_shards) {
   const proto::GroupConfig config = GetGroup().config;
   const auto slots = co_await FenceNodes(table);
-  GroupScan scan(context_, config, *slots, /*first_bucket=*/0, moved_shards);
+  GroupScan scan(context_, config, *slots, KeyRange(), moved_shards);
   RecordsByGroup batches;
   size_t batched_count = 0;
-  while (scan.next_bucket() < kBucketCount) {
+  while (!scan.IsFinished()) {
     auto records = co_await scan.ReadRecords();
     if (!records) co_return ForwardError(records);
     if (&table != shards_.table().get()) co_return MakeError(ErrorCode::kUnavailable, "the shard map has changed");
     for (auto& [key, record] : *records) batched_count += RouteRecord(table, std::move(record), batches);
-    if (batched_count < kBatchRecordCount && scan.next_bucket() < kBucketCount) continue;
+    if (batched_count < kBatchRecordCount && !scan.IsFinished()) continue;
     batched_count = 0;
     const Result<> sent = co_await ImportRecords(context_, table.map().version(), std::exchange(batches, {}));
     if (!sent) co_return sent;
@@ -126,16 +132,27 @@ size_t ShardMover::RouteRecord(const ShardTable& table, proto::StreamRecord reco
 }
 
 Task<> ShardMover::SpreadRevocations() {
+  Duration delay = kCheckInterval;
+  for (KeyCursor cursor = 0; cursor != kEndCursor;) {
+    co_await SleepFor(context_.loop, delay);
+    if (shards_.table() == nullptr) continue;
+    const Result<KeyCursor> next_cursor = co_await SpreadRevocationPage(cursor);
+    cursor = next_cursor.value_or(cursor);
+    delay = next_cursor ? kSpreadPageInterval : ExtendRetryDelay(delay, "copy the revocations", next_cursor.error());
+  }
+  co_return {};
+}
+
+Task<KeyCursor> ShardMover::SpreadRevocationPage(KeyCursor cursor) {
   proto::FindStreams request;
   request.set_matches_revocations(true);
-  for (Duration delay = kCheckInterval;; delay = std::min(2 * delay, kSpreadRetryDelay)) {
-    co_await SleepFor(context_.loop, delay);
-    auto read = co_await SearchGroup(context_, GetGroup().config, request);
-    if (!read || shards_.table() == nullptr) continue;
-    std::erase_if(read->records, [](const auto& entry) { return !entry.second.has_shard_entry(); });
-    const auto written = co_await shards_.WriteRecords(read->records, proto::AccessShards::DEFERRED);
-    if (written->completeness) co_return {};
-  }
+  request.set_cursor(cursor);
+  auto read = co_await SearchGroupPage(context_, GetGroup().config, request);
+  if (!read) co_return ForwardError(read);
+  std::erase_if(read->records, [](const auto& entry) { return !entry.second.has_shard_entry(); });
+  const auto written = co_await shards_.WriteRecords(read->records, proto::AccessShards::DEFERRED);
+  if (!written->completeness) co_return ForwardError(written->completeness);
+  co_return read->next_cursor;
 }
 
 }  // namespace stripecast

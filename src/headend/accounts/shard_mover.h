@@ -13,9 +13,9 @@ namespace stripecast {
 // Not thread-safe.
 class ShardMover {
  public:
-  // `shards` must outlive this object.
-  ShardMover(StreamContext context, ShardClient& shards, GroupIndex group)
-      : context_(context), shards_(shards), group_(group) {}
+  // `cluster` gets the events. It and `shards` must outlive this object.
+  ShardMover(StreamContext context, ClusterView& cluster, ShardClient& shards, GroupIndex group)
+      : context_(context), cluster_(cluster), shards_(shards), group_(group) {}
 
  private:
   Task<> FollowMaps();
@@ -28,9 +28,15 @@ class ShardMover {
   size_t RouteRecord(const ShardTable& table, proto::StreamRecord record, RecordsByGroup& batches) const;
   // Sends the group's revocations to their shards' other holders, which may have been restored from a backup.
   Task<> SpreadRevocations();
+  // Returns the cursor of the next page.
+  Task<KeyCursor> SpreadRevocationPage(KeyCursor cursor);
+  // Returns the delay after an attempt of `action` that has failed after `delay`. Records an event when that reaches
+  // its maximum.
+  Duration ExtendRetryDelay(Duration delay, std::string_view action, const Error& error);
   [[nodiscard]] const GroupView& GetGroup() const { return *context_.cluster.FindGroup(group_); }
 
   StreamContext context_;
+  ClusterView& cluster_;
   ShardClient& shards_;
   GroupIndex group_;
   Task<> moves_ = FollowMaps();

@@ -254,6 +254,7 @@ void StreamRegistry::QueueCopy(const proto::StreamRecord& record, Callback<bool>
     MergeStreamRecord(entry, batch.entries[GetStreamId(entry)]);
   }
   if (done) batch.callbacks.emplace_back(std::move(shards), std::move(done));
+  if (batch.entries.size() >= PageBudget::kMaxItemCount) return FlushCopies();
   if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kFlushDelay);
 }
 

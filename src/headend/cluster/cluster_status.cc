@@ -91,11 +91,14 @@ Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {
       std::max(storage.rebuild_total_bytes(), storage.rebuild_done_bytes()) - storage.rebuild_done_bytes();
   const double rate = report.rebuild_bytes_per_second();
   // Replicas with a copy in another group can still be rebuilt.
-  const bool is_blocked = (!group.IsReadable() || storage.rebuild_failure_ms() > 0) && rate < kMinRebuildBytesPerSecond;
+  const std::string& error = report.status().position_copy_error();
+  const bool is_blocked =
+      (!group.IsReadable() || storage.rebuild_failure_ms() > 0 || !error.empty()) && rate < kMinRebuildBytesPerSecond;
   return {{"done_bytes", storage.rebuild_done_bytes()},
           {"total_bytes", storage.rebuild_total_bytes()},
           {"mbit", rate * 8e-6},
           {"is_blocked", is_blocked},
+          {"error", error.empty() ? Json() : Json(error)},
           {"remaining_s", rate >= 1 && !is_blocked ? Json(static_cast<double>(remaining_bytes) / rate) : Json()}};
 }
 

@@ -1,5 +1,7 @@
 #include "headend/streams/position_quorum.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 
 #include "protocol/group_config.h"
@@ -24,6 +26,8 @@ constexpr Duration kStragglerTimeout = 40ms;
 // A node may read a file for each id, so the ids in flight must be few enough for kNodeTimeout.
 constexpr size_t kMaxReadBatchSize = 64;
 constexpr size_t kMaxPendingReadBatchCount = 4;
+// Nodes that have just started refuse reads for a shorter time.
+constexpr Duration kRecoveryWarningInterval = 15s;
 
 // Counts the answers to one request, and completes once.
 class QuorumCounter {
@@ -103,6 +107,12 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     CallSlots(~deferred_slots);
   }
 
+  // Reads only the page at the request's cursor from each node.
+  void StartPage() {
+    is_single_page_ = true;
+    for (SlotIndex slot = 0; slot < addresses_.size(); ++slot) RequestPage(slot, request_.cursor());
+  }
+
  private:
   static constexpr bool kIsSearch = !std::is_same_v<Request, proto::ReadStreams>;
   static constexpr bool kIsShardAccess = std::is_same_v<Request, proto::AccessShards>;
@@ -125,8 +135,8 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
            std::cmp_greater_equal(std::popcount(current_slots), *current_quorum_);
   }
 
-  void RequestPage(SlotIndex slot, [[maybe_unused]] uint32_t cursor) {
-    if constexpr (kIsSearch) request_.set_cursor(cursor);
+  void RequestPage(SlotIndex slot, uint32_t cursor) {
+    request_.set_cursor(cursor);
     if constexpr (kIsShardAccess) {
       if (cursor != 0) request_.clear_records();  // Every node has been sent its first request.
     }
@@ -137,7 +147,10 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   void HandlePage(SlotIndex slot, const Result<proto::StreamPage>& page) {
     if (counter_.IsComplete()) return;
     if (page) AddPage(slot, *page);
-    if (page && page->next_cursor() != 0) return RequestPage(slot, page->next_cursor());
+    if (page && page->next_cursor() != 0) {
+      if (!is_single_page_) return RequestPage(slot, page->next_cursor());
+      result_.next_cursor = std::min<KeyCursor>(result_.next_cursor, page->next_cursor());
+    }
     if (page) answered_slots_ |= GetSlotBit(slot);
     if (HasCurrentQuorum()) return counter_.Complete({});
     counter_.RecordAnswer(page);
@@ -200,6 +213,8 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     } else {
       for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
     }
+    if (result_.next_cursor != kEndCursor)
+      result_.records.erase(result_.records.lower_bound(GetFirstKey(result_.next_cursor)), result_.records.end());
     result_.is_current = HasCurrentQuorum() || HasQuorumWithout(catching_up_slots_);
     result_.relies_on_restored_disks = !HasCurrentQuorum() && !HasQuorumWithout(restored_slots_);
     return std::move(result_);
@@ -211,6 +226,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   uint32_t quorum_;
   QuorumCounter counter_;
   std::optional<uint32_t> current_quorum_;  // A smaller quorum, in which only nodes that have caught up count.
+  bool is_single_page_ = false;
   SlotMask deferred_slots_ = 0;
   std::unique_ptr<Timer> timer_;  // Of the hedge while there are deferred slots, and then of the stragglers.
   QuorumRead result_;
@@ -302,7 +318,15 @@ void PositionQuorum::ReadRecord(StreamId id, RecordCompletion done) {
 void PositionQuorum::ReadReservedRecords(Completion<StreamRecordMap> done) {
   proto::ReadStreams request;
   request.set_includes_reserved(true);
-  CallReadQuorum(std::move(request), std::move(done));
+  if (!recovery_warning_time_) recovery_warning_time_ = context_.loop.Now() + kRecoveryWarningInterval;
+  CallReadQuorum(std::move(request), [this, done = std::move(done)](Result<StreamRecordMap> records) mutable {
+    if (!records && context_.loop.Now() >= *recovery_warning_time_) {
+      recovery_warning_time_ = context_.loop.Now() + kRecoveryWarningInterval;
+      spdlog::warn("cannot recover the reservations of group {}: {}; retrying", fence_.group(),
+                   records.error().message);
+    }
+    done(std::move(records));
+  });
 }
 
 void PositionQuorum::WriteRecord(const proto::StreamRecord& record, RecordCompletion done) {
@@ -315,7 +339,9 @@ void PositionQuorum::WriteRecord(const proto::StreamRecord& record, RecordComple
       std::ranges::count(writes_.destination_groups(), record.ticket().group(), &proto::GroupConfig::group) == 0) {
     *writes_.add_destination_groups() = MakeViewerConfig(destination->config, /*has_public_urls=*/true);
   }
-  ScheduleFlush();
+  // One step may write any number of records, such as the releases of all reservations that have expired together.
+  write_budget_.AddItem(written.ByteSizeLong());
+  write_budget_.IsFull() ? FlushWrites() : ScheduleFlush();
 }
 
 void PositionQuorum::ScheduleFlush() {
@@ -330,6 +356,7 @@ void PositionQuorum::ScheduleFlush() {
 
 void PositionQuorum::FlushWrites() {
   if (writes_.records().empty()) return;
+  write_budget_ = {};
   *writes_.mutable_fence() = fence_;
   writes_.set_needs_sync(!write_completions_.empty());
   const GroupView& view = *context_.cluster.FindGroup(fence_.group());
@@ -403,6 +430,14 @@ void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<Strea
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
   request.set_group_id(config.group_id());
   return CallAsync<QuorumRead>(ReadFromQuorum<proto::FindStreams>, context, config, std::move(request));
+}
+
+Task<QuorumRead> SearchGroupPage(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
+  request.set_group_id(config.group_id());
+  return CallAsync<QuorumRead>([&](Completion<QuorumRead> done) {
+    std::make_shared<QuorumReader<proto::FindStreams>>(context, config, std::move(request), std::move(done))
+        ->StartPage();
+  });
 }
 
 void AccessGroupShards(StreamContext context, const GroupView& group, proto::AccessShards request, Duration hedge_delay,

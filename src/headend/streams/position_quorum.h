@@ -8,6 +8,8 @@
 #include "base/task.h"
 #include "base/token_bucket.h"
 #include "headend/streams/peer_monitor.h"
+#include "protocol/key_range.h"
+#include "protocol/page_budget.h"
 
 namespace stripecast {
 
@@ -51,9 +53,11 @@ class PositionQuorum {
   TokenBucket immediate_batches_;
   std::unique_ptr<Timer> flush_timer_;
   proto::WriteStreams writes_;
+  PageBudget write_budget_;  // Of `writes_`.
   std::vector<std::pair<proto::StreamRecord, RecordCompletion>> write_completions_;
   std::deque<std::pair<StreamId, RecordCompletion>> reads_;
   size_t pending_read_batch_count_ = 0;
+  std::optional<TimePoint> recovery_warning_time_;  // A failed ReadReservedRecords is logged from then on.
   Lifetime lifetime_;
 };
 
@@ -65,12 +69,15 @@ struct QuorumRead {
   // them adds a record that has may_be_stale and no id.
   bool relies_on_restored_disks = false;
   uint64_t max_start_epoch = 0;
+  KeyCursor next_cursor = kEndCursor;  // See SearchGroupPage.
 };
 
 // Reads all pages of `request` from the nodes of `config`. It needs no owner.
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
-// The same for `request`. If that has records, the nodes that answer are a shard write quorum. Otherwise it asks a
-// shard read quorum of healthy nodes, and the others only if those do not suffice or take longer than `hedge_delay`.
+// Reads only the page at `request.cursor`. The result has all records before its `next_cursor`, and no others.
+Task<QuorumRead> SearchGroupPage(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
+// Reads all pages of `request`. If that has records, the nodes that answer are a shard write quorum. Otherwise it asks
+// a shard read quorum of healthy nodes, and the others only if those do not suffice or take longer than `hedge_delay`.
 void AccessGroupShards(StreamContext context, const GroupView& group, proto::AccessShards request, Duration hedge_delay,
                        Completion<QuorumRead> done);
 

@@ -34,6 +34,7 @@ std::unexpected<Error> MakeNoOwnerError(GroupIndex group) {
 
 // What a head-end's owned groups share.
 struct SharedServices {
+  ClusterView& cluster;
   PeerMonitor& peers;
   StreamRouter& router;
   ShardClient& shards;
@@ -54,7 +55,7 @@ struct OwnedGroup {
         evacuator(context, group, admission, services.execute,
                   std::bind_front(&ExperienceCollector::ForgetStream, &experience)),
         enforcer(context, group, admission, services.execute),
-        mover(context, services.shards, group),
+        mover(context, services.cluster, services.shards, group),
         balancer(context, services.shards, services.witness, quorum),
         limit_checks(services.limiter.CheckAccountsOfGroup(group)),
         experience(context, group),
@@ -88,6 +89,7 @@ class StreamServiceImpl final : public StreamService {
                     proto::Topology topology)
       : options_(std::move(options)),
         context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
+        cluster_(cluster),
         store_(headend.store),
         peers_(context_, headend.rpc_server),
         claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
@@ -167,7 +169,7 @@ class StreamServiceImpl final : public StreamService {
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
     if (!claim_number) return;
     groups_.try_emplace(index, context_, store_,
-                        SharedServices{peers_, router_, shards_, witness_, registry_, limiter_,
+                        SharedServices{cluster_, peers_, router_, shards_, witness_, registry_, limiter_,
                                        std::bind_front(&StreamServiceImpl::ExecuteOperation, this)},
                         index, *claim_number);
   }
@@ -198,6 +200,7 @@ class StreamServiceImpl final : public StreamService {
 
   AdmissionOptions options_;
   StreamContext context_;
+  ClusterView& cluster_;
   KeyValueStore& store_;
   PeerMonitor peers_;
   GroupClaims claims_;

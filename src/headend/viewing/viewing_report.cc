@@ -1,5 +1,8 @@
 #include "headend/viewing/viewing_report.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/quote.h"
 #include "headend/accounts/account_streams.h"
 #include "protocol/viewing_meter.h"
@@ -85,7 +88,9 @@ std::optional<Json> DescribeViewing(const proto::StreamRecord& record, DayRange 
 void ViewingTotals::AddStream(const proto::StreamRecord& record) {
   const proto::Viewing viewing = SelectViewing(record, range_, now_);
   const auto get_total = [&](absl::CivilDay day) -> Total& {
-    return totals_[{GetPeriod(day).from, TitleId{record.ticket().title_id()}}];
+    const TitleId title_id{record.ticket().title_id()};
+    title_ids_.insert(title_id);
+    return totals_[{GetPeriod(day).from, title_id}];
   };
   for (const proto::ViewingDay& day : viewing.days()) {
     Total& total = get_total(kFirstDay + day.day());
@@ -97,19 +102,23 @@ void ViewingTotals::AddStream(const proto::StreamRecord& record) {
     ++get_total(start_day).stream_count;
 }
 
-Json ViewingTotals::ListRows() const {
-  Json rows = Json::array();
-  for (const auto& [key, total] : totals_) {
-    rows.push_back({{"from", absl::FormatCivilTime(key.first)},
-                    {"to", absl::FormatCivilTime(GetPeriod(key.first).to)},
-                    {"title_id", FormatId(key.second)},
-                    {"stream_count", total.stream_count},
-                    {"watched_s", ConvertToSeconds(total.reported_ms + total.estimated_ms)},
-                    {"reported_s", ConvertToSeconds(total.reported_ms)},
-                    {"estimated_s", ConvertToSeconds(total.estimated_ms)},
-                    {"is_stale", total.is_stale}});
+void ViewingTotals::VisitRows(const TitleNames& names, const std::function<void(Json)>& visit) const {
+  std::vector<std::tuple<absl::CivilDay, std::string_view, TitleId>> order;
+  order.reserve(totals_.size());
+  for (const auto& [key, total] : totals_) order.emplace_back(key.first, names.at(key.second), key.second);
+  std::ranges::sort(order);
+  for (const auto& [day, name, title_id] : order) {
+    const Total& total = totals_.at({day, title_id});
+    visit({{"from", absl::FormatCivilTime(day)},
+           {"to", absl::FormatCivilTime(GetPeriod(day).to)},
+           {"title_id", FormatId(title_id)},
+           {"stream_count", total.stream_count},
+           {"watched_s", ConvertToSeconds(total.reported_ms + total.estimated_ms)},
+           {"reported_s", ConvertToSeconds(total.reported_ms)},
+           {"estimated_s", ConvertToSeconds(total.estimated_ms)},
+           {"is_stale", total.is_stale},
+           {"title", name}});
   }
-  return rows;
 }
 
 DayRange ViewingTotals::GetPeriod(absl::CivilDay day) const {

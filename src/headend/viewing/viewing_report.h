@@ -3,8 +3,10 @@
 
 #include <absl/time/civil_time.h>
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/api_error.h"
 #include "protocol/stream_record.h"
@@ -24,6 +26,8 @@ Result<DayRange> ParseDayRange(std::string_view from, std::string_view to, WallT
 // Returns the row of `record` for the days of `range`, without "title", or nothing if it has no sample in them.
 std::optional<Json> DescribeViewing(const proto::StreamRecord& record, DayRange range, WallTime now);
 
+using TitleNames = std::map<TitleId, std::string>;
+
 // Sums the streams by period and title. A stream counts in the period of its start, and each of its seconds in the
 // period in which it was played, so the totals of adjacent ranges add up.
 class ViewingTotals {
@@ -33,8 +37,9 @@ class ViewingTotals {
   ViewingTotals(DayRange range, Period period, WallTime now) : range_(range), period_(period), now_(now) {}
 
   void AddStream(const proto::StreamRecord& record);
-  // Returns an array of rows without "title", in the order of their periods.
-  [[nodiscard]] Json ListRows() const;
+  [[nodiscard]] const std::set<TitleId>& title_ids() const { return title_ids_; }
+  // Visits the rows in the order of their periods, and then of their titles' names. `names` has all of title_ids().
+  void VisitRows(const TitleNames& names, const std::function<void(Json)>& visit) const;
 
  private:
   struct Total {
@@ -50,6 +55,7 @@ class ViewingTotals {
   Period period_;
   WallTime now_;
   std::map<std::pair<absl::CivilDay, TitleId>, Total> totals_;  // By the first day of the period.
+  std::set<TitleId> title_ids_;
 };
 
 }  // namespace stripecast

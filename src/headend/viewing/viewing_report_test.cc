@@ -1,7 +1,7 @@
 #include "headend/viewing/viewing_report.h"
 
 #include "headend/accounts/account_test_fixture.h"
-#include "headend/accounts/record_transfer.h"
+#include "protocol/key_range.h"
 #include "protocol/viewing_meter.h"
 
 namespace stripecast {
@@ -26,8 +26,9 @@ TEST(ViewingReportTest, AStreamCountsInThePeriodOfItsStartAndEachSecondInItsOwn)
   ViewingTotals totals(ParseDayRange("2027-01-15", "", kFebruary).value(), ViewingTotals::Period::kMonth, kFebruary);
   totals.AddStream(record);
   Json rows = Json::array();
-  for (const Json& row : totals.ListRows())
+  totals.VisitRows({{TitleId{}, "film"}}, [&rows](const Json& row) {
     rows.push_back({row.at("from"), row.at("to"), row.at("stream_count"), row.at("watched_s")});
+  });
   EXPECT_EQ(rows.dump(), R"([["2027-01-15","2027-01-31",1,4.0],["2027-02-01","2027-02-01",0,6.0]])");
   EXPECT_EQ(DescribeViewing(record, ParseDayRange("2027-02-01", "", kFebruary).value(), kFebruary)->at("watched_s"), 6);
   EXPECT_FALSE(DescribeViewing(record, ParseDayRange("", "2027-01-30", kFebruary).value(), kFebruary));
@@ -62,6 +63,32 @@ class ViewingRoutesTest : public AccountTest {
   Json ListViewings() { return SendRequest({.target = "/v1/viewings"}).value().at("viewings"); }
   Json GetTotal() { return SendRequest({.target = "/v1/viewing-totals"}).value().at("totals").at(0); }
 };
+
+TEST_F(ViewingRoutesTest, AReportOnOneAccountHasOnlyItsStreams) {
+  Play(AdmitWithLink(SignLink()).value(), 2s, /*is_closed=*/true);
+  for (const auto& [account, expected_count] : {std::pair("customer", 1), std::pair("other", 0)}) {
+    const Json page = SendRequest({.target = fmt::format("/v1/viewings?account={}", account)}).value();
+    EXPECT_EQ(page.at("viewings").size(), expected_count);
+    EXPECT_EQ(page.at("next_after"), "");
+  }
+}
+
+TEST_F(ViewingRoutesTest, ExcessReportsAreRefusedWhileEarlierOnesWait) {
+  constexpr size_t kReportCount = 100;
+  SetGroupPaused(0, true);
+  SetGroupPaused(1, true);
+  const auto http_client = HttpClient::Create(client_process.runtime());
+  HttpRequest request{.method = "GET", .target = "/v1/viewing-totals"};
+  request.headers["authorization"] = "Bearer " + IssueToken(keys, Role::kBackend);
+  size_t refused_count = 0;
+  for (size_t index = 0; index < kReportCount; ++index) {
+    http_client->Send("headend-1:2", request, 10s, [&](const Result<HttpResponse>& response) {
+      refused_count += response && AsText(response->body.span()).contains("viewing reports in progress") ? 1 : 0;
+    });
+  }
+  world.RunFor(1s);
+  EXPECT_EQ(refused_count, kReportCount - 64);
+}
 
 TEST_F(ViewingRoutesTest, AStreamCountsOnceThroughAPowerLossAResumeInAnotherGroupAndItsArchiving) {
   const Admission first = AdmitWithLink(SignLink()).value();
@@ -147,13 +174,13 @@ TEST_F(ViewingRoutesTest, APageStartsAtItsCursor) {
   for (int index = 0; index < 12; ++index) {
     const Admission admission = AdmitStream().value();
     Play(admission, 1s, /*is_closed=*/true);
-    if (GetKeyBucket(admission.stream_id) >= 2000) ids.insert(FormatId(admission.stream_id));
+    if (GetKeyCursor(admission.stream_id) >= 2'000'000'000) ids.insert(FormatId(admission.stream_id));
   }
-  const Json page = SendRequest({.target = "/v1/viewings?after=2000"}).value();
+  const Json page = SendRequest({.target = "/v1/viewings?after=2000000000"}).value();
   std::set<std::string> listed_ids;
   for (const Json& row : page.at("viewings")) listed_ids.insert(row.at("stream_id").get<std::string>());
   EXPECT_EQ(listed_ids, ids);
-  EXPECT_EQ(SendRequest({.target = "/v1/viewings?after=4096"}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(SendRequest({.target = "/v1/viewings?after=4294967296"}).error().code, ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

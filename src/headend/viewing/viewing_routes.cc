@@ -4,16 +4,23 @@
 
 #include "base/quote.h"
 #include "base/task_completion.h"
+#include "headend/accounts/shard_entry.h"
 #include "headend/cluster/command_order.h"
-#include "headend/viewing/viewing_report.h"
+#include "io/loop_tasks.h"
 #include "protocol/csv.h"
 #include "protocol/viewing_columns.h"
 
 namespace stripecast {
 namespace {
 
-// A page ends with the first bucket that reaches it.
+// A page ends with the first step of its scan that reaches it.
 constexpr size_t kPageRowCount = 10'000;
+// Each running report buffers pages of every node, and takes CPU time from the viewers' requests.
+constexpr size_t kMaxAccountScanCount = 4;
+constexpr size_t kMaxFullScanCount = 2;
+// Of the running and the waiting reports.
+constexpr size_t kMaxReportCount = 64;
+constexpr Duration kRetryDelay = 5s;
 
 Result<ViewingTotals::Period> ParsePeriod(std::string_view text) {
   using enum ViewingTotals::Period;
@@ -24,46 +31,87 @@ Result<ViewingTotals::Period> ParsePeriod(std::string_view text) {
                    QuoteText(text));
 }
 
+// A month by day has hundreds of thousands of rows, so only one at a time is a Json value.
+std::string FormatTotals(const ViewingTotals& totals, const TitleNames& names, bool is_csv) {
+  std::string text = is_csv ? FormatCsvHeader(kViewingTotalColumns) : R"({"totals":[)";
+  totals.VisitRows(names, [&](Json row) {
+    if (is_csv) {
+      text += FormatCsvRows(kViewingTotalColumns, Json::array({std::move(row)}));
+      return;
+    }
+    if (text.back() != '[') text += ',';
+    text += SerializeJson(row);
+  });
+  if (!is_csv) text += "]}";
+  return text;
+}
+
 }  // namespace
 
 ViewingRoutes::ViewingRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, ShardClient& shards,
                              AccountDirectory& directory)
-    : context_(context), router_(router), shards_(shards), directory_(directory) {
+    : context_(context),
+      router_(router),
+      shards_(shards),
+      directory_(directory),
+      account_scans_(context.loop, kMaxAccountScanCount),
+      full_scans_(context.loop, kMaxFullScanCount) {
   const auto add_route = [&](const ApiEndpoint& endpoint, auto handler) {
     headend.api.AddRoute("GET", endpoint, Role::kBackend, [this, handler](const ApiCall& call) {
+      if (calls_.running_count() >= kMaxReportCount) {
+        return call.Fail(MakeError(ErrorCode::kResourceExhausted,
+                                   "this head-end has {} viewing reports in progress; retry later", kMaxReportCount),
+                         kRetryDelay);
+      }
       Completion<> report_failure = [call](const Result<>& result) {
         if (!result) call.Fail(ForwardError(result));
       };
-      calls_.AddTask(ReportCompletion(std::invoke(handler, this, call), std::move(report_failure)));
+      calls_.AddTask(ReportCompletion(RunReport(call, handler), std::move(report_failure)));
     });
   };
-  add_route({"/v1/viewings", {}, {"from", "to", "title", "account", QueryParameter::MakePossiblyEmpty("after")}},
+  add_route({"/v1/viewings",
+             {},
+             {"from", "to", "title", "account", QueryParameter::MakePossiblyEmpty("after")},
+             RequestPriority::kBeforeStart},
             &ViewingRoutes::ListViewings);
-  add_route({"/v1/viewing-totals", {}, {"from", "to", "title", "account", "period", "format"}},
-            &ViewingRoutes::ListTotals);
+  add_route(
+      {"/v1/viewing-totals", {}, {"from", "to", "title", "account", "period", "format"}, RequestPriority::kBeforeStart},
+      &ViewingRoutes::ListTotals);
+}
+
+Task<> ViewingRoutes::RunReport(ApiCall call, Task<> (ViewingRoutes::*report)(ApiCall)) {
+  Semaphore& scans = call.GetParameter("account").empty() ? full_scans_ : account_scans_;
+  const auto permit = co_await scans.Acquire();
+  co_return co_await std::invoke(report, this, call);
 }
 
 Task<> ViewingRoutes::ListViewings(ApiCall call) {
   const WallTime now = context_.loop.GetWallTime();
   const auto range = ParseDayRange(call.GetParameter("from"), call.GetParameter("to"), now);
   if (!range) co_return ForwardError(range);
-  uint32_t first_bucket = 0;
+  KeyCursor cursor = 0;
   if (const std::string after = call.GetParameter("after");
-      !after.empty() && (!absl::SimpleAtoi(after, &first_bucket) || first_bucket >= kBucketCount)) {
+      !after.empty() && (!absl::SimpleAtoi(after, &cursor) || cursor >= kEndCursor)) {
     co_return MakeError(ErrorCode::kInvalidArgument, R"(the parameter "after" is {}; expected a page's "next_after")",
                         QuoteText(after));
   }
   Json page;
   Json& rows = page["viewings"] = Json::array();
+  std::vector<TitleId> title_ids;  // Of each row.
   const auto add_row = [&](const proto::StreamRecord& record) {
-    if (std::optional<Json> row = DescribeViewing(record, *range, now)) rows.push_back(std::move(*row));
+    if (std::optional<Json> row = DescribeViewing(record, *range, now)) {
+      rows.push_back(std::move(*row));
+      title_ids.push_back(TitleId{record.ticket().title_id()});
+    }
     return rows.size() < kPageRowCount;
   };
-  const auto next_bucket = co_await VisitStreams(call, first_bucket, add_row);
-  if (!next_bucket) co_return ForwardError(next_bucket);
-  const Result<> named = co_await AddTitleNames(rows);
-  if (!named) co_return named;
-  page["next_after"] = *next_bucket < kBucketCount ? std::to_string(*next_bucket) : "";
+  const auto next_cursor = co_await VisitStreams(call, cursor, add_row);
+  if (!next_cursor) co_return ForwardError(next_cursor);
+  const std::set<TitleId> distinct_ids(title_ids.begin(), title_ids.end());
+  const auto names = co_await LookUpTitleNames(distinct_ids);
+  if (!names) co_return ForwardError(names);
+  for (size_t index = 0; index < rows.size(); ++index) rows[index]["title"] = names->at(title_ids[index]);
+  page["next_after"] = *next_cursor < kEndCursor ? std::to_string(*next_cursor) : "";
   call.Reply(std::move(page));
   co_return {};
 }
@@ -84,29 +132,28 @@ Task<> ViewingRoutes::ListTotals(ApiCall call) {
     totals.AddStream(record);
     return true;
   };
-  const auto scanned = co_await VisitStreams(call, /*first_bucket=*/0, add_stream);
+  const auto scanned = co_await VisitStreams(call, /*cursor=*/0, add_stream);
   if (!scanned) co_return ForwardError(scanned);
-  Json response;
-  Json& rows = response["totals"] = totals.ListRows();
-  const Result<> named = co_await AddTitleNames(rows);
-  if (!named) co_return named;
-  std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
-    return std::tie(left.at("from"), left.at("title")) < std::tie(right.at("from"), right.at("title"));
-  });
+  auto names = co_await LookUpTitleNames(totals.title_ids());
+  if (!names) co_return ForwardError(names);
+  const auto formatting =
+      ComputeOnWorker(context_.loop, [totals = std::move(totals), names = std::move(*names), format] {
+        return Result<std::string>(FormatTotals(totals, names, format == "csv"));
+      });
+  const auto text = co_await formatting;
   if (format != "csv") {
-    call.Reply(std::move(response));
+    call.ReplyWithJsonText(*text);
     co_return {};
   }
   HttpResponse file;
   file.headers["content-type"] = "text/csv; charset=utf-8";
-  file.body =
-      Buffer::CopyFrom(AsBytes(FormatCsvHeader(kViewingTotalColumns) + FormatCsvRows(kViewingTotalColumns, rows)));
+  file.body = Buffer::CopyFrom(AsBytes(*text));
   call.SendResponse(std::move(file));
   co_return {};
 }
 
-Task<uint32_t> ViewingRoutes::VisitStreams(ApiCall call, uint32_t first_bucket,
-                                           std::function<bool(const proto::StreamRecord&)> visit) {
+Task<KeyCursor> ViewingRoutes::VisitStreams(ApiCall call, KeyCursor cursor,
+                                            std::function<bool(const proto::StreamRecord&)> visit) {
   uint64_t title_id = 0;
   if (const std::string name = call.GetParameter("title"); !name.empty()) {
     Result<> confirmed;
@@ -117,33 +164,34 @@ Task<uint32_t> ViewingRoutes::VisitStreams(ApiCall call, uint32_t first_bucket,
     if (title == nullptr) co_return context_.catalog.ExplainMissingTitle(name);
     title_id = title->title_id();
   }
-  const auto is_selected = [title_id, account = call.GetParameter("account")](const proto::Ticket& ticket) {
+  const std::string account = call.GetParameter("account");
+  KeyRange range = account.empty() ? KeyRange() : KeyRange::FromBuckets(MakeAccountQuery(account).bucket(), 1);
+  range.begin = std::clamp(cursor, range.begin, range.end);
+  const auto is_selected = [title_id, account](const proto::Ticket& ticket) {
     return (title_id == 0 || ticket.title_id() == title_id) && (account.empty() || ticket.account() == account);
   };
-  ViewingScan scan(context_, shards_, directory_, first_bucket, is_selected);
-  for (bool needs_more = true; needs_more && scan.next_bucket() < kBucketCount;) {
+  ViewingScan scan(context_, shards_, directory_, range, is_selected);
+  for (bool needs_more = true; needs_more && !scan.IsFinished();) {
     if (const Result<> awaited = CheckClientWaits(call); !awaited) co_return ForwardError(awaited);
     const auto records = co_await scan.ReadStreams();
     if (!records) co_return ForwardError(records);
     for (const proto::StreamRecord& record : *records) needs_more = visit(record);
   }
-  co_return scan.next_bucket();
+  co_return scan.IsFinished() ? kEndCursor : scan.next_cursor();
 }
 
-Task<> ViewingRoutes::AddTitleNames(Json& rows) {
-  const auto look_up_title = [this](const Json& row) {
-    return context_.catalog.LookUpTitle(ParseId<TitleId>(row.at("title_id").get<std::string>()).value());
-  };
-  if (!std::ranges::all_of(rows, [&](const Json& row) { return look_up_title(row).has_value(); })) {
+Task<TitleNames> ViewingRoutes::LookUpTitleNames(std::set<TitleId> title_ids) {
+  if (!std::ranges::all_of(title_ids, [this](TitleId id) { return context_.catalog.LookUpTitle(id).has_value(); })) {
     const Result<> confirmed = co_await router_.ConfirmCatalog();
-    if (!confirmed) co_return confirmed;
+    if (!confirmed) co_return ForwardError(confirmed);
   }
-  for (Json& row : rows) {
-    const auto title = look_up_title(row);
+  TitleNames names;
+  for (const TitleId id : title_ids) {
+    const auto title = context_.catalog.LookUpTitle(id);
     if (!title && title.error().code != ErrorCode::kNotFound) co_return ForwardError(title);
-    row["title"] = title ? (*title)->name() : "";
+    names[id] = title ? (*title)->name() : "";
   }
-  co_return {};
+  co_return names;
 }
 
 }  // namespace stripecast

@@ -2,7 +2,9 @@
 
 #include "headend/headend_context.h"
 #include "headend/streams/stream_router.h"
+#include "headend/viewing/viewing_report.h"
 #include "headend/viewing/viewing_scan.h"
+#include "io/semaphore.h"
 
 namespace stripecast {
 
@@ -16,17 +18,21 @@ class ViewingRoutes {
  private:
   Task<> ListViewings(ApiCall call);
   Task<> ListTotals(ApiCall call);
-  // Passes the streams that match the call's "title" and "account" to `visit`, from `first_bucket` on, until that has
-  // returned false. Returns the bucket at which another scan continues.
-  Task<uint32_t> VisitStreams(ApiCall call, uint32_t first_bucket,
-                              std::function<bool(const proto::StreamRecord&)> visit);
-  // Adds "title" to each of `rows`. Fails while a title may be missing from the catalog.
-  Task<> AddTitleNames(Json& rows);
+  // Waits until few enough other reports run, and then answers `call` with `report`.
+  Task<> RunReport(ApiCall call, Task<> (ViewingRoutes::*report)(ApiCall));
+  // Passes the streams that match the call's "title" and "account" to `visit`, from `cursor` on, until that has
+  // returned false. Returns the cursor at which another scan continues, or kEndCursor.
+  Task<KeyCursor> VisitStreams(ApiCall call, KeyCursor cursor, std::function<bool(const proto::StreamRecord&)> visit);
+  // Fails while a title may be missing from the catalog.
+  Task<TitleNames> LookUpTitleNames(std::set<TitleId> title_ids);
 
   StreamContext context_;
   StreamRouter& router_;
   ShardClient& shards_;
   AccountDirectory& directory_;
+  // A report on one account reads one bucket, so it does not wait for those that read all records.
+  Semaphore account_scans_;
+  Semaphore full_scans_;
   TaskGroup calls_;
 };
 

@@ -4,13 +4,9 @@
 
 namespace stripecast {
 
-ViewingScan::ViewingScan(StreamContext context, ShardClient& shards, AccountDirectory& directory, uint32_t first_bucket,
+ViewingScan::ViewingScan(StreamContext context, ShardClient& shards, AccountDirectory& directory, KeyRange range,
                          Filter filter)
-    : context_(context),
-      shards_(shards),
-      directory_(directory),
-      next_bucket_(first_bucket),
-      filter_(std::move(filter)) {}
+    : context_(context), shards_(shards), directory_(directory), remaining_range_(range), filter_(std::move(filter)) {}
 
 Task<RecordList> ViewingScan::ReadStreams() {
   if (table_ == nullptr) {
@@ -19,8 +15,8 @@ Task<RecordList> ViewingScan::ReadStreams() {
   }
   const size_t group_count = scans_.size();
   std::vector<GroupIndex> slowest_groups;
-  for (const auto& [group, scan] : scans_) {
-    if (scan.next_bucket() == next_bucket_) slowest_groups.push_back(group);
+  for (const auto& [group, source] : scans_) {
+    if (source.progress.NeedsPage(remaining_range_.begin, remaining_range_.end)) slowest_groups.push_back(group);
   }
   TaskGroup reads;
   for (const GroupIndex group : slowest_groups) reads.AddTask(ReadGroup(group));
@@ -31,11 +27,10 @@ Task<RecordList> ViewingScan::ReadStreams() {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot read the viewing records: the account shards have moved; retry");
 
-  next_bucket_ = kBucketCount;
-  for (const auto& [group, scan] : scans_) next_bucket_ = std::min(next_bucket_, scan.next_bucket());
-  StreamRecordMap passed_copies;
-  while (!copies_.empty() && GetKeyBucket(copies_.begin()->first) < next_bucket_)
-    passed_copies.insert(copies_.extract(copies_.begin()));
+  remaining_range_.begin = remaining_range_.end;
+  for (const auto& [group, source] : scans_)
+    remaining_range_.begin = std::min(remaining_range_.begin, source.scan.next_cursor());
+  const StreamRecordMap passed_copies = ExtractRecordsBefore(remaining_range_.begin, copies_);
   co_return co_await directory_.CompleteCopies(RestoreStreamRecords(passed_copies));
 }
 
@@ -55,17 +50,20 @@ Task<> ViewingScan::StartScans() {
     for (SlotIndex slot = 0; std::cmp_less(slot, view.config.slots_size()); ++slot) {
       if (view.awaits_reports || !HasSlot(view.suspected_slots | view.unreachable_slots, slot)) slots.push_back(slot);
     }
-    scans_.try_emplace(group, context_, view.config, slots, next_bucket_, shards);
+    scans_.try_emplace(group, GroupScan(context_, view.config, slots, remaining_range_, shards),
+                       ScanProgress{{remaining_range_.begin, remaining_range_.begin}});
   }
   co_return CheckQuorums();
 }
 
 Task<> ViewingScan::ReadGroup(GroupIndex group) {
-  const auto records = co_await scans_.at(group).ReadRecords(kMaxGroupSize);
+  Source& source = scans_.at(group);
+  const auto records = co_await source.scan.ReadRecords();
   if (!records) {
     scans_.erase(group);
     co_return {};
   }
+  source.progress.AddPage(source.scan.next_cursor());
   for (const auto& [key, record] : *records) {
     // The shards of its account and its signed URLs may have further copies.
     const proto::ShardEntry& entry = record.shard_entry();
@@ -77,7 +75,7 @@ Task<> ViewingScan::ReadGroup(GroupIndex group) {
 
 Result<> ViewingScan::CheckQuorums() const {
   HolderAnswers answers;
-  for (const auto& [group, scan] : scans_) answers[group] = ShardConsistency::kCurrent;
+  for (const auto& [group, source] : scans_) answers[group] = ShardConsistency::kCurrent;
   for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
     if (table_->EvaluateAnswers(context_.cluster, shard, answers) == ShardConsistency::kCurrent) continue;
     return MakeError(ErrorCode::kUnavailable,

@@ -13,16 +13,21 @@ class ViewingScan {
  public:
   using Filter = std::function<bool(const proto::Ticket&)>;
 
-  // Starts at `first_bucket`, and skips the streams that fail `filter`. The referents must outlive this object.
-  ViewingScan(StreamContext context, ShardClient& shards, AccountDirectory& directory, uint32_t first_bucket,
-              Filter filter);
+  // Reads the keys in `range`, and skips the streams that fail `filter`. The referents must outlive this object.
+  ViewingScan(StreamContext context, ShardClient& shards, AccountDirectory& directory, KeyRange range, Filter filter);
 
   // Returns the next streams, which may be none. Fails with kUnavailable if any might be missing.
   Task<RecordList> ReadStreams();
   // See GroupScan.
-  [[nodiscard]] uint32_t next_bucket() const { return next_bucket_; }
+  [[nodiscard]] KeyCursor next_cursor() const { return remaining_range_.begin; }
+  [[nodiscard]] bool IsFinished() const { return remaining_range_.begin == remaining_range_.end; }
 
  private:
+  struct Source {
+    GroupScan scan;
+    ScanProgress progress;
+  };
+
   Task<> StartScans();
   Task<> ReadGroup(GroupIndex group);
   [[nodiscard]] Result<> CheckQuorums() const;
@@ -30,11 +35,11 @@ class ViewingScan {
   StreamContext context_;
   ShardClient& shards_;
   AccountDirectory& directory_;
-  uint32_t next_bucket_;
+  KeyRange remaining_range_;
   Filter filter_;
   std::shared_ptr<const ShardTable> table_;
-  std::map<GroupIndex, GroupScan> scans_;  // Those that have not failed.
-  StreamRecordMap copies_;                 // From next_bucket_ on, by key.
+  std::map<GroupIndex, Source> scans_;  // Those that have not failed.
+  StreamRecordMap copies_;              // Those in remaining_range_, by key.
 };
 
 }  // namespace stripecast

@@ -1,5 +1,7 @@
 #include "node/positions/position_importer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 
 #include "base/hash.h"
@@ -10,6 +12,8 @@ namespace {
 
 constexpr Duration kPageTimeout = 10s;
 constexpr Duration kRetryDelay = 200ms;
+// A source that is restarting or catching up refuses requests for a shorter time.
+constexpr Duration kMinFailureDuration = 15s;
 constexpr double kLinkShare = 0.02;  // For each source.
 
 // The end of a reservation in `group` must not end the stream's reservation in the importing group.
@@ -51,6 +55,13 @@ bool PositionImporter::IsComplete() const {
   return CountCopiedSources() == sources_.size() && (plan_.kind == Kind::kFormerHolder || CoversAllRecords());
 }
 
+std::string PositionImporter::DescribeFailure() const {
+  for (const auto& [slot, source] : sources_) {
+    if (!source.failure.empty()) return source.failure;
+  }
+  return {};
+}
+
 void PositionImporter::RequestPage(SlotIndex slot) {
   if (HasSlot(copied_slots_, slot) && IsComplete()) return;
   const proto::GroupConfig& config = plan_.get_source_config();
@@ -66,7 +77,7 @@ void PositionImporter::RequestPage(SlotIndex slot) {
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
                                               kPageTimeout,
                                               lifetime_.Bind([this, slot](Result<proto::StreamPage> page) {
-                                                if (!page) return RetrySource(slot);
+                                                if (!page) return RetrySource(slot, page.error());
                                                 ImportPage(slot, std::move(*page));
                                               }));
 }
@@ -87,8 +98,9 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
     for (const uint64_t import_id : page.import_ids()) store_.log().AddImport(import_id);
   }
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
-    if (!imported) return RetrySource(slot);
+    if (!imported) return RetrySource(slot, imported.error());
     if (cursor == 0) return FinishSource(slot);
+    sources_[slot].ClearFailure();
     sources_[slot].cursor = cursor;
     sources_[slot].timer->StartAfter(delay);
   }));
@@ -96,12 +108,13 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
 
 void PositionImporter::FinishSource(SlotIndex slot) {
   store_.log().Sync(lifetime_.Bind([this, slot](const Result<>& synced) {
-    if (!synced) return RetrySource(slot);
+    if (!synced) return RetrySource(slot, synced.error());
+    sources_[slot].ClearFailure();
     copied_slots_ |= GetSlotBit(slot);
     if (!std::exchange(sources_[slot].awaits_former_holder, false)) covered_slots_ |= GetSlotBit(slot);
     sources_[slot].cursor = 0;
     if (std::exchange(sources_[slot].has_stale_page, false)) {
-      RetrySource(slot);  // It may catch up from a node that this one cannot reach.
+      sources_[slot].timer->StartAfter(kRetryDelay);  // It may catch up from a node that this one cannot reach.
     } else {
       current_slots_ |= GetSlotBit(slot);
     }
@@ -109,6 +122,16 @@ void PositionImporter::FinishSource(SlotIndex slot) {
   }));
 }
 
-void PositionImporter::RetrySource(SlotIndex slot) { sources_[slot].timer->StartAfter(kRetryDelay); }
+void PositionImporter::RetrySource(SlotIndex slot, const Error& error) {
+  Source& source = sources_[slot];
+  source.timer->StartAfter(kRetryDelay);
+  const TimePoint now = context_.runtime.loop.Now();
+  if (!source.first_failure_time) source.first_failure_time = now;
+  if (now - *source.first_failure_time < kMinFailureDuration) return;
+  const bool is_logged = !source.failure.empty();
+  source.failure = fmt::format("cannot copy the positions of {}: {}",
+                               plan_.get_source_config().slots(static_cast<int>(slot)).node_name(), error.message);
+  if (!is_logged) spdlog::warn("{}; retrying", source.failure);
+}
 
 }  // namespace stripecast

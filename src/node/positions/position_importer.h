@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "erasure/quorum_policy.h"
@@ -41,20 +42,29 @@ class PositionImporter {
   // Returns false while some record may have all of its copies in slots that this import has not covered.
   [[nodiscard]] bool CoversAllRecords() const;
   [[nodiscard]] bool IsComplete() const;
+  // Names a source whose copy has only failed for several seconds, and the cause. Empty if there is none.
+  [[nodiscard]] std::string DescribeFailure() const;
 
  private:
   struct Source {
+    void ClearFailure() {
+      first_failure_time.reset();
+      failure.clear();
+    }
+
     uint32_t cursor = 0;
     // Both describe the pages of the scan that is in progress.
     bool has_stale_page = false;
     bool awaits_former_holder = false;
+    std::optional<TimePoint> first_failure_time;  // Since the last imported page.
+    std::string failure;                          // See DescribeFailure.
     std::unique_ptr<Timer> timer;
   };
 
   void RequestPage(SlotIndex slot);
   void ImportPage(SlotIndex slot, proto::StreamPage page);
   void FinishSource(SlotIndex slot);
-  void RetrySource(SlotIndex slot);
+  void RetrySource(SlotIndex slot, const Error& error);
 
   NodeContext context_;
   PositionStore& store_;

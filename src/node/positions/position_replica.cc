@@ -97,10 +97,11 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
   proto::StreamPage additions;
   if (request.includes_reserved()) {
+    const auto is_reserved = [&request](const proto::StreamRecord& record) {
+      return HasReservation(record, request.fence().group());
+    };
+    additions = store_.FindResidentRecords(request.cursor(), is_reserved);
     additions.set_max_start_epoch(store_.log().EstimateStartClock());
-    for (const auto& [id, entry] : store_.log().entries()) {
-      if (HasReservation(entry->record, request.fence().group())) *additions.add_records() = entry->record;
-    }
   }
   for (const StreamId id : ids) {
     if (has_caught_up_ || confirmed_ids_.contains(id)) continue;

@@ -46,6 +46,10 @@ class PositionReplica {
 
   // Returns whether the disk has had a copy of its peers' records since the node was given its slot.
   [[nodiscard]] bool HasCopiedRecords() const;
+  // See NodeStatus.position_copy_error.
+  [[nodiscard]] std::string DescribeCopyFailure() const {
+    return catch_up_ == nullptr || HasCopiedRecords() ? "" : catch_up_->DescribeFailure();
+  }
   [[nodiscard]] bool HasRestoredLog() const { return store_.log().catch_up_mark().is_restored(); }
   // See PositionService.
   [[nodiscard]] TimePoint GetLeaseEndTime() const { return leases_.GetEndTime(); }

@@ -108,6 +108,7 @@ class PositionServiceImpl final : public PositionService {
   }
 
   [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
+  [[nodiscard]] std::string DescribeCopyFailure() const override { return replica_.DescribeCopyFailure(); }
   [[nodiscard]] bool HasRestoredLog() const override { return replica_.HasRestoredLog(); }
   [[nodiscard]] TimePoint GetLeaseEndTime() const override { return replica_.GetLeaseEndTime(); }
   [[nodiscard]] Result<> CheckLease() const override {

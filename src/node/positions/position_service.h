@@ -56,6 +56,8 @@ class PositionService {
 
   // False while the node copies its group's records to a new disk. Its slot must not count as rebuilt until then.
   [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
+  // Returns NodeStatus.position_copy_error.
+  [[nodiscard]] virtual std::string DescribeCopyFailure() const = 0;
   // True from the detection of a restore from a backup until the node has caught up with its group.
   [[nodiscard]] virtual bool HasRestoredLog() const = 0;
   // From this time on, the node may lack an acknowledged revocation, and must send no media to viewers. It normally

@@ -485,5 +485,116 @@ TEST_F(PositionStoreTest, ImportsEndedStreamsIntoMemoryOnlyOnAFullDisk) {
   EXPECT_EQ(ReadPosition(MakeId(1)), 8);
 }
 
+// The copies of one account, which are all in one bucket.
+class LargeBucketTest : public PositionStoreTest {
+ protected:
+  static constexpr uint64_t kCopyCount = 20'000;
+
+  static StreamId MakeKey(uint64_t index) { return StreamId{uint64_t{5} << 52 | MixHash(0, index) >> 12}; }
+
+  proto::StreamPage MakeCopies(uint64_t count, int64_t sequence, Duration age) {
+    proto::StreamPage page;
+    for (uint64_t index = 0; index < count; ++index) {
+      proto::StreamRecord& copy = *page.add_records() = MakeRecord(MakeKey(index), sequence);
+      copy.mutable_shard_entry()->set_stream_id(index + 1);
+      copy.mutable_shard_entry()->set_final_epoch(1);
+      SetUpdateTime(process->loop().GetWallTime() - age, copy);
+    }
+    return page;
+  }
+
+  // Returns the number of keys whose position is at least `min_position`.
+  size_t CountScannedKeys(int64_t min_position) {
+    std::set<StreamId> keys;
+    uint32_t cursor = 0;
+    do {
+      const auto page =
+          world.Await<proto::StreamPage>([&](auto done) { store->ScanRecords(cursor, kPositionRetention, done); });
+      EXPECT_LE(page.value().records_size(), 3100);
+      for (const auto& record : page->records()) {
+        if (record.position_us() >= min_position) keys.insert(GetStreamId(record));
+      }
+      cursor = page->next_cursor();
+    } while (cursor != 0);
+    return keys.size();
+  }
+
+  uint64_t GetLargestArchiveFileSize() {
+    uint64_t size = 0;
+    const std::vector<FileInfo> files = GetFileSystem().ListDirectory("positions").value();
+    for (const FileInfo& file : files) size = std::max(size, file.name.starts_with("log") ? 0 : file.size);
+    return size;
+  }
+};
+
+TEST_F(LargeBucketTest, PagesAndFilesStayBoundedInMemoryARecentFileAndABucket) {
+  const proto::StreamPage copies = MakeCopies(kCopyCount, 1, 0s);
+  for (const proto::StreamRecord& copy : copies.records()) store->log().MergeRecord(copy);
+  EXPECT_EQ(CountScannedKeys(1), kCopyCount);
+  world.RunFor(80s);
+  ASSERT_TRUE(store->log().entries().empty());
+  EXPECT_EQ(CountScannedKeys(1), kCopyCount);
+  ASSERT_TRUE(ImportPage(MakeCopies(kCopyCount, 2, 2h)));
+  CyclePower();
+  EXPECT_EQ(CountScannedKeys(2), kCopyCount);
+  for (uint64_t index = 0; index < 20; ++index) EXPECT_EQ(ReadPosition(MakeKey(index)), 2);
+  EXPECT_LT(GetLargestArchiveFileSize(), 600 << 10);
+  EXPECT_EQ(data_loss_count, 0);
+}
+
+TEST_F(LargeBucketTest, APowerLossDuringASplitLosesNothing) {
+  constexpr uint64_t kStoredCount = 2000;
+  for (int step_count = 0; step_count < 16; ++step_count) {
+    process->CutPower();
+    GetFileSystem() = SimulatedFileSystem();
+    OpenStore();
+    ASSERT_TRUE(ImportPage(MakeCopies(kStoredCount, 1, 2h)));
+    store->ImportRecords(MakeCopies(3 * kStoredCount, 2, 2h), [](const Result<>&) {});
+    world.RunFor(step_count * process->host().max_disk_latency / 2);
+    CyclePower();
+    std::vector<StreamId> keys;
+    for (uint64_t index = 0; index < kStoredCount; ++index) keys.push_back(MakeKey(index));
+    const auto page = world.Await<proto::StreamPage>([&](auto done) { store->ReadRecords(keys, done); });
+    ASSERT_EQ(page.value().records_size(), kStoredCount) << step_count;
+    ASSERT_TRUE(ImportPage(MakeCopies(kStoredCount, 3, 2h)));
+    ASSERT_EQ(CountScannedKeys(3), kStoredCount) << step_count;
+  }
+  EXPECT_EQ(data_loss_count, 0);
+}
+
+TEST_F(LargeBucketTest, ASplitThatAFullDiskHasInterruptedIsFinishedByALaterWrite) {
+  ASSERT_TRUE(ImportPage(MakeCopies(2000, 1, 2h)));
+  world.RunFor(5s);
+  GetFileSystem().SetCapacity(GetUsedBytes() + (400 << 10));
+  ASSERT_FALSE(ImportPage(MakeCopies(kCopyCount, 2, 2h)));
+  GetFileSystem().SetCapacity(1 << 30);
+  ASSERT_TRUE(ImportPage(MakeCopies(2000, 3, 2h)));
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  EXPECT_EQ(CountScannedKeys(3), 2000);
+}
+
+TEST_F(LargeBucketTest, TheUndividedFileOfAnEarlierReleaseIsSplitAtTheStart) {
+  StreamRecordMap records;
+  const proto::StreamPage copies = MakeCopies(kCopyCount, 1, 2h);
+  for (const proto::StreamRecord& copy : copies.records()) records[GetStreamId(copy)] = copy;
+  const Buffer file = Buffer::CopyFrom(AsBytes(EncodeArchiveFrame(records)));
+  ASSERT_TRUE(world.Await([&](auto done) { ReplaceFile(process->disk(), "positions/bucket-0005", file, done); }));
+  CyclePower();
+  EXPECT_EQ(CountScannedKeys(1), kCopyCount);
+  EXPECT_LT(GetLargestArchiveFileSize(), 600 << 10);
+}
+
+TEST_F(LargeBucketTest, AMissingPartIsADataLoss) {
+  ASSERT_TRUE(ImportPage(MakeCopies(kCopyCount, 1, 2h)));
+  ASSERT_TRUE(SyncLog());
+  const std::vector<FileInfo> files = GetFileSystem().ListDirectory("positions").value();
+  const auto part = std::ranges::find_if(files, [](const auto& file) { return file.name.starts_with("bucket-0005-"); });
+  ASSERT_NE(part, files.end());
+  ASSERT_TRUE(world.Await([&](auto done) { process->disk().Remove("positions/" + part->name, done); }));
+  OpenStore();
+  EXPECT_EQ(data_loss_count, 1);
+}
+
 }  // namespace
 }  // namespace stripecast
