@@ -65,7 +65,7 @@ Some players have faults that you may meet with the gateway.
 - Chromium cannot play AAC with a custom layout, which FFmpeg writes for 5.1(side), as from AC-3; ingest warns. Encode it with `-af aformat=channel_layouts=5.1`.
 - dash.js starts where all tracks have begun, so it skips video that precedes a delayed audio track.
 - If an edit list starts a film inside a GOP, as after `ffmpeg -ss -c copy`, browser players start at the next keyframe, because browsers drop the frames before time 0.
-  The web page avoids that: it delays the media by the playback's `hidden_start_s`, with `timelineOffset` in hls.js and the period's start in dash.js.
+  The loader avoids that: it delays the media by the playback's `hidden_start_s`, with `timelineOffset` in hls.js and the period's start in DASH.
 - Chromium stops with a decoding error after a seek, a resume or a cut in H.264 that has both open GOPs and B-frame pyramids. It cannot
   play such a cut in the source file either. Ingest warns; encode with closed GOPs, which is x264's default.
 - VLC 3.0 shows no picture after a late start of HLS with subtitles, for about the time that it skips, and crashes if a DASH

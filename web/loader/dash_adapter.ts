@@ -1,4 +1,5 @@
 import { getErrorStatus } from "./http_error.js";
+import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 import { sampleProgress } from "./progress_sampler.js";
 
@@ -18,6 +19,17 @@ interface Loader {
   abort: () => void;
   reset: () => void;
   resetInitialSettings: () => void;
+}
+interface Player {
+  extend(name: string, factory: object, isOverride: boolean): void;
+  getSettings(): { streaming?: { buffer?: { bufferToKeep?: number } } };
+  updateSettings(settings: { streaming: { buffer: { bufferToKeep: number } } }): void;
+}
+
+function extendBackBuffer({ info }: Playback, player: Player): void {
+  const bufferToKeep = getMinBackBufferSeconds(info);
+  if (bufferToKeep > (player.getSettings().streaming?.buffer?.bufferToKeep ?? 0))
+    player.updateSettings({ streaming: { buffer: { bufferToKeep } } });
 }
 
 /** Returns a function that aborts the request. */
@@ -48,10 +60,7 @@ function startRequest(playback: Playback, { url, responseType, customData }: Req
 }
 
 /** Call it before `player.initialize`, once for each player. Other URLs, such as licences, use the default loader. */
-export function attachDashLoader(
-  playback: Playback,
-  player: { extend(name: string, factory: object, isOverride: boolean): void },
-): void {
+export function attachDashLoader(playback: Playback, player: Player): void {
   function createLoader(this: { parent: Loader }): Loader {
     const { load, abort } = this.parent;
     let abortRequest = abort;
@@ -60,6 +69,7 @@ export function attachDashLoader(
       load: (request, response) => {
         abortRequest = abort;
         if (!playback.hasFile(request.url)) return load(request, response);
+        extendBackBuffer(playback, player); // The application may have changed the settings meanwhile.
         request.customData.abort = abortRequest = startRequest(playback, request, response);
         return true;
       },

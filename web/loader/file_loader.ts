@@ -1,5 +1,6 @@
 import type { GatewayClient } from "./gateway_client.js";
 import { createAbortError } from "./http_error.js";
+import type { PreRollLoader } from "./long_gops.js";
 import { NodeHealth } from "./node_health.js";
 import { findSegment, getSegment, type Segment, type SegmentMap } from "./segment_map.js";
 import { canSurviveFailover, decideUrgency, MAX_WITHHOLDING_MS, type Playhead, reviseLead } from "./startup_policy.js";
@@ -59,6 +60,7 @@ class SegmentDownload {
   awaitResult(signal: AbortSignal): Promise<ArrayBuffer> {
     const abort = (): void => this.controller.abort();
     signal.addEventListener("abort", abort);
+    if (signal.aborted) abort();
     return this.result.finally(() => signal.removeEventListener("abort", abort));
   }
 }
@@ -72,10 +74,11 @@ export class FileLoader {
   private readonly requestedEndSeconds = new Map<SegmentMap["kind"], number>();
   private videoTrack: TrackClient | null = null;
 
-  /** `signal` ends the requests that no library has made. */
+  /** `preRolls` is null for a title without long GOPs. `signal` ends the requests that no library has made. */
   constructor(
     private readonly gateways: GatewayClient,
     private readonly getPlayhead: () => Playhead,
+    private readonly preRolls: PreRollLoader | null,
     private readonly signal: AbortSignal,
   ) {
     signal.addEventListener("abort", () => this.prefetches.forEach((prefetch) => prefetch.controller.abort()));
@@ -130,16 +133,20 @@ export class FileLoader {
     if (kind === "video") this.videoTrack = track;
     const urgency = decideUrgency(segment, this.getPlayhead(), this.requestedEndSeconds.get(kind) ?? null);
     this.requestedEndSeconds.set(kind, segment.endSeconds);
-    const download =
-      this.takePrefetch(track, segment) ??
-      new SegmentDownload(track, segment, urgency.leadMs === null ? null : performance.now() + urgency.leadMs);
+    const deadlineMs = urgency.leadMs === null ? null : performance.now() + urgency.leadMs;
+    const download = this.takePrefetch(track, segment) ?? new SegmentDownload(track, segment, deadlineMs);
     download.onProgress = () => {
       const { progress } = download;
       onProgress({ ...progress, totalBytes: Math.max(segment.expectedLength, progress.loadedBytes + 1) });
     };
-    this.downloads.add(download);
-    const data = await download.awaitResult(signal).finally(() => this.downloads.delete(download));
-    onProgress({ ...download.progress, totalBytes: data.byteLength });
+    let data = await this.awaitDownload(download, signal);
+    const totalBytes = data.byteLength;
+    if (kind === "video" && this.preRolls !== null) {
+      const fetchSegment = (earlier: Segment): Promise<ArrayBuffer> =>
+        this.awaitDownload(new SegmentDownload(track, earlier, deadlineMs ?? performance.now()), signal);
+      data = await this.preRolls.addPreRoll(track.map, segment, data, fetchSegment);
+    }
+    onProgress({ ...download.progress, totalBytes });
     if (urgency.playableMs !== undefined) {
       const delayMs = track.earliestStartMs - performance.now();
       if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -147,6 +154,11 @@ export class FileLoader {
     }
     if (signal.aborted) throw createAbortError();
     return data;
+  }
+
+  private awaitDownload(download: SegmentDownload, signal: AbortSignal): Promise<ArrayBuffer> {
+    this.downloads.add(download);
+    return download.awaitResult(signal).finally(() => this.downloads.delete(download));
   }
 
   /** Ends the prefetch of another segment of the same kind. */

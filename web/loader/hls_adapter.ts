@@ -1,5 +1,6 @@
 import type { FileProgress } from "./file_loader.js";
 import { getErrorStatus } from "./http_error.js";
+import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 
 /** hls.js compares a download's bytes with its duration at this interval. */
@@ -7,6 +8,10 @@ const CLOCK_INTERVAL_MS = 100;
 
 // The parts of the loader interface of hls.js that the adapter uses, so that the package depends on no library.
 type Stats = ReturnType<typeof createStats>;
+interface Config {
+  backBufferLength: number;
+  timelineOffset?: number;
+}
 interface Context {
   url: string;
   responseType: string;
@@ -38,6 +43,15 @@ function createStats() {
   };
 }
 
+/** hls.js passes its live configuration to each loader, and creates the first one before it has a playlist. */
+function adaptConfig({ info }: Playback, config: Config): void {
+  // A negative length is unlimited.
+  if (config.backBufferLength >= 0)
+    config.backBufferLength = Math.max(config.backBufferLength, getMinBackBufferSeconds(info));
+  // A browser drops a keyframe before time 0, and its GOP.
+  if (info.hidden_start_s > 0) config.timelineOffset ??= info.hidden_start_s;
+}
+
 /** Returns the value of `loader` in the configuration of hls.js. Other URLs, such as keys, use its default loader. */
 export function createHlsLoader<LoaderClass>(
   playback: Playback,
@@ -51,7 +65,9 @@ export function createHlsLoader<LoaderClass>(
     private defaultLoader: Loader | null = null;
     private readonly controller = new AbortController();
 
-    constructor(private readonly hlsConfig: unknown) {}
+    constructor(private readonly hlsConfig: Config) {
+      adaptConfig(playback, hlsConfig);
+    }
 
     load(context: Context, config: unknown, callbacks: Callbacks): void {
       this.context = context;

@@ -1,6 +1,7 @@
 import { FileLoader, type ProgressListener } from "./file_loader.js";
 import { GatewayClient, type PlaybackInfo } from "./gateway_client.js";
 import { getErrorStatus, type HttpError } from "./http_error.js";
+import { PreRollLoader } from "./long_gops.js";
 import {
   addListener,
   type PlayerState,
@@ -9,6 +10,9 @@ import {
   reportPositions,
 } from "./position_reporter.js";
 import type { Playhead } from "./startup_policy.js";
+
+/** The audio may outlast the video by a few frames. */
+const END_TOLERANCE_SECONDS = 0.1;
 
 export interface PlaybackOptions {
   /** The element that will play. Its position gives each segment a deadline. */
@@ -33,6 +37,12 @@ export interface PlaybackOptions {
   onEnded?: (error: HttpError) => void;
 }
 
+/** A browser drops a keyframe before time 0, and its GOP. A later start of the period moves that keyframe to time 0. */
+function delayPeriod(manifest: ArrayBuffer, seconds: number): ArrayBuffer {
+  const text = new TextDecoder().decode(manifest).replace(/(<Period [^>]*start="PT)0S/, `$1${String(seconds)}S`);
+  return new TextEncoder().encode(text).buffer;
+}
+
 /** One admitted playback. Pass it to the adapter of a streaming library. */
 export class Playback {
   readonly streamId: string;
@@ -44,6 +54,7 @@ export class Playback {
   readonly dashUrl: string;
   private readonly lifetime = new AbortController();
   private readonly files: FileLoader;
+  private readonly preRolls = new PreRollLoader();
   private readonly tracker: PlayheadTracker;
   private reportSequence = 0;
 
@@ -54,11 +65,16 @@ export class Playback {
     private readonly options: PlaybackOptions,
   ) {
     this.streamId = info.stream_id;
-    this.positionSeconds = options.startSeconds ?? info.position_s;
+    // The stored position is the video's end if a shorter version has replaced the title.
+    const isAtEnd = info.position_s > info.duration_s - END_TOLERANCE_SECONDS;
+    this.positionSeconds = options.startSeconds ?? (isAtEnd ? 0 : info.position_s);
     this.url = gateways.getPlaybackUrl();
     this.hlsUrl = `${this.url}master.m3u8`;
     this.dashUrl = `${this.url}manifest.mpd`;
-    this.files = new FileLoader(gateways, () => this.getPlayhead(), this.signal);
+    const preRolls = info.long_gops.length > 0 ? this.preRolls : null;
+    this.files = new FileLoader(gateways, () => this.getPlayhead(), preRolls, this.signal);
+    addListener(options.video, ["seeking"], this.signal, () => this.preRolls.handleSeek(options.video.currentTime));
+    addListener(options.video, ["emptied"], this.signal, () => this.preRolls.reset());
     this.tracker = new PlayheadTracker(options.video, this.positionSeconds, this.signal);
     addListener(options.video, ["seeking", "ratechange"], this.signal, () => this.files.reviseDeadlines());
     if (options.reportsPosition === false) return;
@@ -80,6 +96,11 @@ export class Playback {
     return this.lifetime.signal;
   }
 
+  /** Grows while a start or seek inside a long GOP loads the earlier segments of that GOP, and the element must wait. */
+  get preRollSegmentCount(): number {
+    return this.preRolls.loadedSegmentCount;
+  }
+
   /** Returns whether `url` names a file of this playback, which a licence server's URL does not, for example. */
   hasFile(url: string): boolean {
     return url.startsWith(this.url);
@@ -89,8 +110,14 @@ export class Playback {
    * Requires `hasFile(url)`. It repeats failed requests itself, and rejects with an HttpError if a gateway's error is
    * final, or after 30 s without a byte.
    */
-  loadFile(url: string, signal: AbortSignal, onProgress: ProgressListener = () => undefined): Promise<ArrayBuffer> {
-    return this.files.loadFile(url.slice(this.url.length).replace(/[?#].*/, ""), signal, onProgress);
+  async loadFile(
+    url: string,
+    signal: AbortSignal,
+    onProgress: ProgressListener = () => undefined,
+  ): Promise<ArrayBuffer> {
+    const path = url.slice(this.url.length).replace(/[?#].*/, "");
+    const data = await this.files.loadFile(path, signal, onProgress);
+    return path === "manifest.mpd" && this.info.hidden_start_s > 0 ? delayPeriod(data, this.info.hidden_start_s) : data;
   }
 
   /** Rejects with the reason why no gateway serves the playback now, which the streaming libraries do not expose. */

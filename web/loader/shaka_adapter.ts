@@ -1,4 +1,5 @@
 import { getErrorStatus } from "./http_error.js";
+import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 import { sampleProgress } from "./progress_sampler.js";
 
@@ -15,6 +16,10 @@ type Plugin = (
   onProgress: ProgressCallback,
   ...rest: unknown[]
 ) => unknown;
+interface Player {
+  configure(name: string, value: unknown): unknown;
+  getConfiguration(): { streaming: { bufferBehind: number } };
+}
 interface Library {
   net: {
     HttpFetchPlugin: { parse: Plugin };
@@ -62,11 +67,7 @@ function loadFile(
  * Call it before `player.load`. `shaka` is the library's namespace. This replaces the plug-in of the playback's scheme,
  * and passes other URLs, such as those of licences, to Shaka Player's default one.
  */
-export function attachShakaLoader(
-  playback: Playback,
-  player: { configure(name: string, value: unknown): unknown },
-  shaka: object,
-): void {
+export function attachShakaLoader(playback: Playback, player: Player, shaka: object): void {
   const library = shaka as Library;
   const plugin: Plugin = (url, request, type, onProgress, ...rest) => {
     const owner = request.method === "GET" && [...playbacks].find((candidate) => candidate.hasFile(url));
@@ -78,4 +79,9 @@ export function attachShakaLoader(
   playback.signal.addEventListener("abort", () => playbacks.delete(playback));
   // The playlists' times are exact, so a seek need not load the segment before its target.
   player.configure("streaming.inaccurateManifestTolerance", 0);
+  if (playback.info.long_gops.length === 0) return;
+  const { bufferBehind } = player.getConfiguration().streaming;
+  player.configure("streaming.bufferBehind", Math.max(bufferBehind, getMinBackBufferSeconds(playback.info)));
+  // Whether a segment needs a pre-roll depends on the one that was appended before it, which a prefetch cannot know.
+  player.configure("streaming.segmentPrefetchLimit", 0);
 }

@@ -114,8 +114,10 @@ export class CatalogView {
     const progress = Object.assign(document.createElement("progress"), { max: title.duration_s });
     const updateProgress = (): void => {
       const entry = this.history.getCurrentEntry(title);
-      progress.value = entry?.positionSeconds ?? 0;
-      const resumeText = entry && !entry.hasEnded ? ` · resume at ${formatTime(entry.positionSeconds)}` : "";
+      // After a replacement by a version that ends before the position, the title starts at its beginning.
+      const isResumable = entry !== null && !entry.hasEnded && entry.positionSeconds < title.duration_s;
+      progress.value = isResumable || entry?.hasEnded ? entry.positionSeconds : 0;
+      const resumeText = isResumable ? ` · resume at ${formatTime(entry.positionSeconds)}` : "";
       caption.textContent = formatTime(title.duration_s + DURATION_TOLERANCE_SECONDS) + resumeText;
     };
     updateProgress();

@@ -1,8 +1,8 @@
 import type * as DashModule from "dashjs";
 import { attachDashLoader } from "../loader/index.js";
-import { extendBufferAtGaps } from "./buffer_target.js";
+import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
 import { extendCompleteVideo, extendLastVideoSegments, type TimedManifest } from "./dash_audio_tail.js";
-import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
+import { BACK_BUFFER_SECONDS, BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import {
   applySubtitles,
@@ -19,6 +19,8 @@ declare const dashjs: typeof DashModule; // index.html loads the library as a cl
 
 /** Less than this remains of the video when it has run out together with the audio. */
 const MIN_VIDEO_LEAD_SECONDS = 0.25;
+/** How long the previous audio track may continue after a choice. Segments of 2 s fill the buffer to at most 6 s. */
+const MAX_AUDIO_SWITCH_SECONDS = 6.5;
 const FAST_PRUNING_INTERVAL_SECONDS = 0.2;
 
 function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
@@ -29,6 +31,17 @@ function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
 
 function setAutomaticQuality(player: DashModule.MediaPlayerClass, isAutomatic: boolean): void {
   player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: isAutomatic } } } });
+}
+
+/** Replacing the buffered audio interrupts the film, so that is done only if long segments have filled the buffer. */
+function selectAudioTrack(
+  player: DashModule.MediaPlayerClass,
+  video: HTMLVideoElement,
+  track: DashModule.MediaInfo,
+): void {
+  const isBufferLong = measureForwardBuffer(video.buffered, video.currentTime) > MAX_AUDIO_SWITCH_SECONDS;
+  player.updateSettings({ streaming: { trackSwitchMode: { audio: isBufferLong ? "alwaysReplace" : "neverReplace" } } });
+  player.setCurrentTrack(track);
 }
 
 function getMenus(
@@ -45,7 +58,7 @@ function getMenus(
     audio: {
       items: audioTracks.map(describeMediaInfo),
       selectedIndex: audioTracks.findIndex((track) => track.index === player.getCurrentTrackFor("audio")?.index),
-      selectItem: (index) => player.setCurrentTrack(audioTracks[index]),
+      selectItem: (index) => selectAudioTrack(player, video, audioTracks[index]),
     },
     subtitles: {
       items: [OFF_ITEM, ...player.getTracksFor("text").map(describeMediaInfo)],
@@ -65,7 +78,6 @@ function getMenus(
 
 interface ParsedManifest {
   Period: {
-    start: number;
     AdaptationSet: {
       contentType: string;
       Label?: { __text: string }[];
@@ -99,13 +111,13 @@ function measureVideoBuffer(player: DashModule.MediaPlayerClass): number {
 }
 
 export const attachDash: Engine = (options) => {
-  const { video, playback, startSeconds, backBufferSeconds, choices, signal, onError } = options;
+  const { video, playback, startSeconds, choices, signal, onError } = options;
   const player = dashjs.MediaPlayer().create();
   attachDashLoader(playback, player);
   player.updateSettings({
     streaming: {
       buffer: {
-        bufferToKeep: backBufferSeconds,
+        bufferToKeep: BACK_BUFFER_SECONDS,
         // With B-frames, a frame after a still picture has that picture's duration, and can seem to outlast the film.
         useAppendWindow: false,
         ...describeBufferTarget(BUFFER_TARGET_SECONDS),
@@ -117,12 +129,10 @@ export const attachDash: Engine = (options) => {
     },
   });
   player.on("manifestLoaded", ({ data }: DashModule.ManifestLoadedEvent) => {
-    const manifest = data as ParsedManifest;
-    if (options.hiddenStartSeconds > 0) manifest.Period[0].start = options.hiddenStartSeconds;
-    setInitialChoices(player, manifest, choices);
+    setInitialChoices(player, data as ParsedManifest, choices);
     extendLastVideoSegments(data as TimedManifest);
   });
-  const qualityLock = new QualityLock(options.longGops, {
+  const qualityLock = new QualityLock(playback.info.long_gops, {
     isAutomatic: () => player.getSettings().streaming?.abr?.autoSwitchBitrate?.video === true,
     setAutomatic: (isAutomatic) => setAutomaticQuality(player, isAutomatic),
   });

@@ -1,18 +1,15 @@
-import type { LongGop, Playback } from "./api.js";
+import type { Playback } from "./api.js";
 import type { Choices, Menus } from "./menus.js";
 
 /** A library requests the next segment when it holds less than this, so segments of up to 2.25 s fit in 6 s. */
 export const BUFFER_TARGET_SECONDS = 3.75;
+/** How much played media a library keeps. The loader extends that for long GOPs. */
+export const BACK_BUFFER_SECONDS = 30;
 
 export interface EngineOptions {
   video: HTMLVideoElement;
   playback: Playback;
   startSeconds: number;
-  /** How much played media to keep. Removing the keyframe of the current GOP would remove all of it. */
-  backBufferSeconds: number;
-  longGops: LongGop[];
-  /** The engine delays the media by this much, because a browser drops a keyframe before time 0, and its GOP. */
-  hiddenStartSeconds: number;
   choices: Choices;
   /** Detaches the engine. */
   signal: AbortSignal;

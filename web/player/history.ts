@@ -48,10 +48,16 @@ export class WatchHistory {
     }
   }
 
-  /** Returns the stored position, unless the viewer went back later and no report of that reached the cluster. */
+  /**
+   * Returns the stored position, unless the viewer went back later and no report of that reached the cluster. Returns 0
+   * if the title has been replaced by a version that ends before the position.
+   */
   getResumePosition(title: string, playback: Playback): number {
     const entry = this.getEntry(title);
     if (entry?.streamId !== playback.streamId || entry.storedSeconds === undefined) return playback.positionSeconds;
+    const { duration_s: durationSeconds, title_version: titleVersion } = playback.info;
+    const isBeyondEnd = entry.titleVersion !== titleVersion && entry.positionSeconds >= durationSeconds;
+    if (isBeyondEnd && playback.positionSeconds > durationSeconds - STORED_POSITION_TOLERANCE_SECONDS) return 0;
     const hasUnstoredRewind = entry.positionSeconds < entry.storedSeconds;
     const hasPlayedElsewhere =
       Math.abs(playback.positionSeconds - entry.storedSeconds) > STORED_POSITION_TOLERANCE_SECONDS;

@@ -1,15 +1,12 @@
 import type { default as HlsClass, MediaPlaylist } from "hls.js";
 import { createHlsLoader } from "../loader/index.js";
 import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
-import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
+import { BACK_BUFFER_SECONDS, BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import { applyChoice, applySubtitles, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
 import { QualityLock } from "./quality_lock.js";
 
 declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
-
-/** An audio segment ends within a frame of the video's. */
-const MAX_SEGMENT_MISALIGNMENT_SECONDS = 0.1;
 
 /** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
 function getSubtitleMenu(video: HTMLVideoElement, playlists: MediaPlaylist[] = []): Menu {
@@ -33,7 +30,9 @@ function getSubtitleMenu(video: HTMLVideoElement, playlists: MediaPlaylist[] = [
 
 /** For browsers without Media Source Extensions, such as Safari on older iPhones. */
 const attachNativeHls: Engine = ({ video, playback, startSeconds, choices, signal }) => {
-  video.src = `${playback.hlsUrl}#t=${String(startSeconds)}`;
+  // The loader adds no pre-roll here, and from inside a long GOP, the browser may skip to the next keyframe.
+  const gop = playback.info.long_gops.find(({ start_s, end_s }) => start_s <= startSeconds && startSeconds < end_s);
+  video.src = `${playback.hlsUrl}#t=${String(gop?.start_s ?? startSeconds)}`;
   video.addEventListener("loadeddata", () => applyChoice(getSubtitleMenu(video), choices.subtitles), { signal });
   signal.addEventListener("abort", () => {
     video.removeAttribute("src");
@@ -58,21 +57,6 @@ function getMenus(hls: HlsClass, { video }: EngineOptions, qualityLock: QualityL
   };
 }
 
-/**
- * A segment that continues a GOP is decoded only if it is appended directly after its predecessor. So a buffered range
- * that ends inside a GOP cannot be extended once another has been, and a seek out of the current range removes it.
- */
-function flushBufferAtJumps(hls: HlsClass, { video, signal }: EngineOptions): void {
-  const flushBuffer = (): void => {
-    const { buffered, currentTime } = video;
-    if (buffered.length === 0 || measureForwardBuffer(buffered, currentTime) > 0) return;
-    // hls.js seeks to its start position when it has one segment of each track, and the audio's may end just before it.
-    if (Math.abs(currentTime - buffered.end(buffered.length - 1)) < MAX_SEGMENT_MISALIGNMENT_SECONDS) return;
-    hls.trigger(Hls.Events.BUFFER_FLUSHING, { startOffset: 0, endOffset: Infinity, type: null });
-  };
-  video.addEventListener("seeking", flushBuffer, { signal });
-}
-
 export const attachHls: Engine = (options) => {
   const { video, choices, signal } = options;
   if (!Hls.isSupported()) return attachNativeHls(options);
@@ -84,10 +68,9 @@ export const attachHls: Engine = (options) => {
     maxMaxBufferLength: BUFFER_TARGET_SECONDS,
     // After a change of the audio track, the next segment must be appended within this time; the default is 0.25 s.
     nextAudioTrackBufferFlushForwardOffset: 1,
-    backBufferLength: options.backBufferSeconds,
-    timelineOffset: options.hiddenStartSeconds > 0 ? options.hiddenStartSeconds : undefined,
+    backBufferLength: BACK_BUFFER_SECONDS,
   });
-  const qualityLock = new QualityLock(options.longGops, {
+  const qualityLock = new QualityLock(options.playback.info.long_gops, {
     isAutomatic: () => hls.autoLevelEnabled,
     setAutomatic: (isAutomatic) => (hls.loadLevel = isAutomatic ? -1 : hls.loadLevel),
   });
@@ -105,7 +88,6 @@ export const attachHls: Engine = (options) => {
     Object.assign(times, { startPTS: times.startDTS, endPTS: times.startDTS + frag.duration });
     qualityLock.handleSegment(frag.end);
   });
-  if (options.longGops.length > 0) flushBufferAtJumps(hls, options);
   let trackRanges: TimeRanges[] = [];
   hls.on(Hls.Events.BUFFER_APPENDED, (_event, data) => (trackRanges = Object.values(data.timeRanges)));
   extendBufferAtGaps(

@@ -15,14 +15,12 @@ import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { applySubtitles, type Choices, MENU_IDS, type MenuId, renderMenu, resolveSubtitles } from "./menus.js";
 import { MessageBox } from "./message_box.js";
-import { findDecodeStart, runPreRoll, watchSeeks } from "./pre_roll.js";
 import { SeekBar } from "./seek_bar.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
 /** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
 const MAX_PENDING_PERIODIC_REPORTS = 2;
 const MAX_SEGMENT_SECONDS = 12;
-const MIN_BACK_BUFFER_SECONDS = 30;
 /** At one position. A single failure can be the loss of a hardware decoder. */
 const MAX_DECODE_FAILURE_COUNT = 3;
 const END_MARGIN_SECONDS = 0.5;
@@ -51,8 +49,6 @@ export class PlaybackSession {
   private attachSeconds = 0;
   private storedSeconds: number;
   private isPaused = false;
-  /** The element plays from a keyframe to the viewer's position. */
-  private isPreRolling = false;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
   private pendingReportCount = 0;
@@ -61,6 +57,7 @@ export class PlaybackSession {
   /** The buffer may hold media of earlier choices up to this position. */
   private outdatedUntilSeconds = 0;
   private underrunSeconds = 0;
+  private preRollSegmentCount = 0;
   private underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
   private isRecovering = false;
   /** Whether the present recovery must end with a restart. After a mere underrun, the loader may continue by itself. */
@@ -149,7 +146,7 @@ export class PlaybackSession {
 
   private restartEngine(): void {
     this.readVideoState();
-    if (!this.isPreRolling) this.video.defaultPlaybackRate = this.video.playbackRate;
+    this.video.defaultPlaybackRate = this.video.playbackRate;
     this.engineLifetime.abort();
     this.engineLifetime = new AbortController();
     this.getMenus = null;
@@ -158,23 +155,14 @@ export class PlaybackSession {
     this.video.autoplay = !this.isPaused;
     const { signal } = this.engineLifetime;
     // A shorter version may have replaced the title. For a position at or after the end, hls.js starts at 0.
-    const targetSeconds = Math.min(
+    const startSeconds = Math.min(
       this.positionSeconds,
       Math.max(0, this.playback.info.duration_s - END_MARGIN_SECONDS),
     );
-    const startSeconds = findDecodeStart(this.playback.info.long_gops, targetSeconds);
-    this.isPreRolling = startSeconds < targetSeconds;
-    if (this.isPreRolling) runPreRoll(this.video, targetSeconds, signal, () => handleFirstFrame());
     const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
       video: this.video,
       playback: this.playback,
       startSeconds,
-      backBufferSeconds: Math.max(
-        MIN_BACK_BUFFER_SECONDS,
-        ...this.playback.info.long_gops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
-      ),
-      longGops: this.playback.info.long_gops,
-      hiddenStartSeconds: this.playback.info.hidden_start_s,
       choices: this.choices,
       signal,
       onProgress: () => (this.underrunSeconds = 0),
@@ -183,18 +171,12 @@ export class PlaybackSession {
     });
     this.attachSeconds = this.video.currentTime;
     const handleFirstFrame = (): void => {
-      if (this.isPreRolling && this.isPaused) this.video.pause();
-      this.isPreRolling = false;
       this.getMenus = getMenus;
       void this.seekBar.loadPreviews(this.playback);
-      watchSeeks(this.video, this.playback.info.long_gops, signal, () => {
-        if (this.isRecovering) this.needsRestart = true;
-        else this.restartEngine();
-      });
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
       this.pendingSeekSeconds = 0;
     };
-    if (!this.isPreRolling) this.video.addEventListener("loadeddata", handleFirstFrame, { signal });
+    this.video.addEventListener("loadeddata", handleFirstFrame, { signal });
   }
 
   /** Before the first frame, the browser's controls would seek relative to time 0 instead of the viewer's position. */
@@ -217,7 +199,7 @@ export class PlaybackSession {
 
   /** The seek bar works before the engine's first frame, which an outage can delay until the viewer has left. */
   private adoptEarlySeek(): void {
-    if (this.getMenus !== null || this.isPreRolling) return;
+    if (this.getMenus !== null) return;
     const { currentTime, seeking } = this.video;
     // The engine itself may seek to the start of a segment.
     const isNear = Math.abs(currentTime - this.positionSeconds) <= MAX_SEGMENT_SECONDS;
@@ -235,7 +217,9 @@ export class PlaybackSession {
     const hasNewState = this.getState() !== this.reportedState;
     const needsReport = !this.isPaused || this.hasLastReportFailed;
     if (hasNewState || (needsReport && this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS)) this.reportState();
-    if (this.lifetime.signal.aborted || (this.isPaused && !this.isPreRolling)) return;
+    if (this.lifetime.signal.aborted || this.isPaused) return;
+    if (this.playback.preRollSegmentCount !== this.preRollSegmentCount) this.underrunSeconds = 0;
+    this.preRollSegmentCount = this.playback.preRollSegmentCount;
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
@@ -304,7 +288,7 @@ export class PlaybackSession {
     this.choices[id] = menu.items[index].key;
     this.saveEntry();
     if (this.getMenus === null) return this.restartEngine(); // A starting engine may have read the choices already.
-    // Inside a long GOP, the next segment of another rendition cannot be decoded.
+    // Inside a long GOP, a switch would freeze the picture later, while the browser decodes the pre-roll.
     if (id === "quality" && this.playback.info.long_gops.length > 0) return this.restartEngine();
     menu.selectItem(index);
     if (id !== "quality") applySubtitles(this.getMenus(), this.choices);
