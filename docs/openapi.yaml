@@ -600,7 +600,7 @@ paths:
       summary: List or search titles, by default in the byte order of their names
       parameters:
         - {name: after, in: query, allowEmptyValue: true, description: The `next_after` of the previous page., schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: limit, in: query, description: A page also ends at 1 MiB., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: prepared, in: query, schema: {type: boolean}, description: Only titles that are prepared for an audience.}
         - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
         - {name: available, in: query, description: Only titles within their availability windows., schema: {type: boolean}}
@@ -1622,7 +1622,8 @@ components:
             total_bytes: {type: integer}
             mbit: {type: number}
             remaining_s: {type: [number, "null"]}
-            is_blocked: {type: boolean, description: It makes no progress because another slot is faulty.}
+            is_blocked: {type: boolean, description: "It makes no progress because another slot is faulty, or because of `error`."}
+            error: {type: [string, "null"], description: Why the copy of a peer's positions has failed for 15 s.}
     GroupStatus:
       type: object
       properties:
