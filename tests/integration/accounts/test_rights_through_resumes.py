@@ -36,7 +36,9 @@ def test_a_repeated_request_does_not_join_a_later_viewer(start_cluster: StartClu
     assert backend.call("POST", stream_id, "resume", body=resume).status == 409
 
 
-def test_a_title_revocation_covers_exactly_the_earlier_streams(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+def test_a_title_revocation_covers_exactly_the_earlier_streams(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
     cluster = start_cluster(group_size=3, spares=0, gateways=0, headends=2)
     cluster.run("ingest", make_film(), "--title", "film")
     backend = Backend(cluster)
