@@ -6,6 +6,9 @@ namespace {
 // If too many slots stay faulty for this long, a head-end may know other addresses or another replica. A
 // viewer probes only its senders, so an overdue unit beside one faulty slot may be all that it sees of the others.
 constexpr Duration kRenewalDelay = 1s;
+// Only a head-end can move the stream from a group whose processes have all stopped. But a group that is merely short
+// of CPU time would have to handle all those renewals, so they begin after a shortfall of 10 s would have ended.
+constexpr Duration kSlowGroupRenewalDelay = 8s;
 // After a deferral, the viewer probes its senders again, and overloaded nodes need seconds to answer.
 constexpr Duration kDeferralMemory = 4s;
 
@@ -37,7 +40,9 @@ void ExclusionController::Update() {
       renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   const SlotMask faulty_slots = links.GetFaultySlots();
-  renewal_time_ = faulty_slots == 0 ? TimePoint::max() : std::min(renewal_time_, now + kRenewalDelay);
+  const Duration renewal_delay = faulty_slots != 0 ? kRenewalDelay : kSlowGroupRenewalDelay;
+  renewal_time_ =
+      faulty_slots != 0 || links.HasQueuedLink() ? std::min(renewal_time_, now + renewal_delay) : TimePoint::max();
 
   const SlotMask previous_slots = policy_->excluded_slots();
   policy_->Update(faulty_slots, now);

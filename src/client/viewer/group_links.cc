@@ -10,8 +10,8 @@ namespace {
 
 // For a subscription or a probe. The group needs 0.6 s to suspect a node, so a pause of 4 s closes no connection.
 constexpr Duration kAnswerTimeout = 4s;
-// For a probe that has reached its node's kernel while the whole group is slow. New connections would not be read any
-// sooner, and their handshakes would take the CPU time that the nodes need to catch up.
+// For a message that has reached its node's kernel while the whole group is slow. A new connection would be read no
+// sooner, and its handshake would take the CPU time that the nodes need to catch up.
 constexpr Duration kSlowGroupAnswerTimeout = 20s;
 // The backoff is this much longer while the stream can do without the slot.
 constexpr int kUnneededBackoffFactor = 3;
@@ -45,6 +45,7 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   proto::NodeMessage message;
   if (!ParseMessage(bytes, message)) return OnClosed({ErrorCode::kInternal, "malformed message"});
   const TimePoint now = channel->last_receive_time();
+  is_queued = false;
   payload_byte_count += payload.size();
   if (state == LinkState::kConnecting) {
     state = LinkState::kAnswering;
@@ -85,6 +86,7 @@ void GroupLinks::Link::CloseChannel() {
   if (channel) payload_byte_count += channel->partial_payload_length();
   channel.reset();
   probe_time.reset();
+  is_queued = false;
 }
 
 void GroupLinks::Link::OnClosed(const Error& error) {
@@ -199,13 +201,14 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   Link& link = links_[slot];
   const TimePoint now = runtime_.loop.Now();
   // TCP would retransmit a lost SYN only after 1 s and 3 s.
-  if (link.state <= LinkState::kConnecting && now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay()) {
+  if (link.state <= LinkState::kConnecting && now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay() &&
+      !IsQueuedInSlowGroup(link)) {
     OpenLink(link, /*is_reconnection=*/true);
   }
   if (!link.channel || link.probe_time) return;
   link.probe_time = now;
   link.unanswered_probe_count = 1;
-  link.is_fenced = link.is_probe_queued = false;
+  link.is_fenced = false;
   report.set_is_probe(true);
   link.channel->Send(report);
   StartTimer();
@@ -296,22 +299,26 @@ void GroupLinks::UpdateSuspectedSlots() {
   }
 }
 
-bool GroupLinks::IsGroupSlow() const {
+bool GroupLinks::IsQueuedInSlowGroup(const Link& link) const {
+  if (!link.channel || HasSlot(suspected_slots_, link.slot)) return false;
   SlotMask silent_slots = GetFaultySlots();
-  for (const Link& link : links_) {
-    if (link.is_group_late) return true;
-    if (link.probe_time) silent_slots |= GetSlotBit(link.slot);
+  for (const Link& other : links_) {
+    if (other.probe_time || other.state == LinkState::kConnecting) silent_slots |= GetSlotBit(other.slot);
   }
-  return !scheme_.CanTolerate(silent_slots);
+  if (scheme_.CanTolerate(silent_slots) && std::ranges::none_of(links_, &Link::is_group_late)) return false;
+  const SendStatistics statistics = link.channel->GetSendStatistics();
+  return statistics.delivered_bytes > 0 && statistics.in_flight_bytes == 0;
 }
 
+bool GroupLinks::HasQueuedLink() const { return std::ranges::any_of(links_, &Link::is_queued); }
+
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
+  const Duration timeout = link.is_queued ? kSlowGroupAnswerTimeout : kAnswerTimeout;
   if (link.state == LinkState::kSubscribed) {
     if (!link.probe_time) return TimePoint::max();
     // An answer may wait behind data, but the data of a suspected or excluded node is of no use.
     if (link.is_fenced || HasSlot(suspected_slots_, link.slot)) return *link.probe_time + kAnswerTimeout;
-    const TimePoint silence_time = std::max(*link.probe_time, link.channel->last_receive_time());
-    return silence_time + (link.is_probe_queued ? kSlowGroupAnswerTimeout : kAnswerTimeout);
+    return std::max(*link.probe_time, link.channel->last_receive_time()) + timeout;
   }
   if (HasSlot(deferred_slots_, link.slot)) return deferral_end_time_;
   if (link.state == LinkState::kClosed) {
@@ -322,7 +329,7 @@ TimePoint GroupLinks::GetActionTime(const Link& link) const {
     return link.close_time + (kUnneededBackoffFactor * link.backoff.delay());
   }
   const bool is_first_failure = link.state == LinkState::kConnecting && !HasSlot(failed_slots_, link.slot);
-  return (is_first_failure ? link.first_connect_time : link.channel->last_receive_time()) + kAnswerTimeout;
+  return (is_first_failure ? link.first_connect_time : link.channel->last_receive_time()) + timeout;
 }
 
 void GroupLinks::StartTimer() {
@@ -337,11 +344,8 @@ void GroupLinks::OnTimerExpired() {
   if (now >= deferral_end_time_) OpenDeferredLinks();
   for (Link& link : links_) {
     if (now < GetActionTime(link)) continue;
-    if (link.state == LinkState::kSubscribed && IsGroupSlow()) {
-      const SendStatistics statistics = link.channel->GetSendStatistics();
-      link.is_probe_queued = statistics.in_flight_bytes + statistics.unsent_bytes == 0;
-      if (now < GetActionTime(link)) continue;
-    }
+    link.is_queued = IsQueuedInSlowGroup(link);
+    if (now < GetActionTime(link)) continue;
     if (link.state == LinkState::kClosed) {
       OpenLink(link, /*is_reconnection=*/true);
     } else {

@@ -81,6 +81,8 @@ class GroupLinks {
   [[nodiscard]] SlotMask suspected_slots() const { return suspected_slots_; }
   [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
   [[nodiscard]] bool IsGroupReadable() const { return scheme_.CanTolerate(GetFaultySlots()); }
+  // Returns whether a connection has outlasted its timeout only because the whole group is slow.
+  [[nodiscard]] bool HasQueuedLink() const;
   [[nodiscard]] std::string GetFaultReason(SlotIndex slot) const;
   [[nodiscard]] LinkActivity GetActivity(SlotIndex slot) const;
 
@@ -108,7 +110,7 @@ class GroupLinks {
     size_t payload_byte_count = 0;        // Without the incomplete slice.
     size_t initial_byte_count = 0;        // When the connection was opened.
     bool is_fenced = false;               // Applies while probe_time is set.
-    bool is_probe_queued = false;         // Likewise. See kSlowGroupAnswerTimeout.
+    bool is_queued = false;               // IsQueuedInSlowGroup held at a timeout, and nothing has arrived since.
     bool is_redirected = false;           // The end of the connection is then no reason to exclude the slot.
     bool is_group_late = false;
     SlotMask suspected_slots = 0;   // As this node reports them.
@@ -122,8 +124,8 @@ class GroupLinks {
   void OpenLink(Link& link, bool is_reconnection);
   void HandleView(Link& link, const proto::GroupView& view);
   void UpdateSuspectedSlots();
-  // Returns whether the nodes' answers are late in general, so that one which is missing says little about its node.
-  [[nodiscard]] bool IsGroupSlow() const;
+  // Returns whether the node's kernel has all that was sent, and the nodes' answers are late in general.
+  [[nodiscard]] bool IsQueuedInSlowGroup(const Link& link) const;
   [[nodiscard]] TimePoint GetActionTime(const Link& link) const;
   void StartTimer();
   void OnTimerExpired();

@@ -110,6 +110,16 @@ TEST_F(GroupLinksTest, KeepsTheConnectionsOfAGroupThatReadsItsProbesLate) {
   EXPECT_EQ(links.failed_slots(), 0b0011);
 }
 
+TEST_F(GroupLinksTest, AProbeDoesNotReplaceAConnectionThatWaitsInASlowGroup) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  ASSERT_EQ(GetAcceptedSlotsAfter(50ms), 0b1111);
+  accepted_slots = 0;
+  world.RunFor(10s);
+  links.Probe(0, {});
+  EXPECT_EQ(GetAcceptedSlotsAfter(1s), 0);
+  EXPECT_TRUE(links.HasQueuedLink());
+}
+
 TEST_F(GroupLinksTest, ClosesTheConnectionOfTheOnlyNodeThatDoesNotAnswer) {
   links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
   world.RunFor(50ms);

@@ -16,7 +16,7 @@ class PendingConnection : public Connection {
   Result<size_t> WriteBuffers(std::span<const Buffer> sources) final;
   void WaitReadable(Callback<> on_ready) final;
   void WaitWritable(Callback<> on_ready) final;
-  [[nodiscard]] SendStatistics GetSendStatistics() const final {
+  [[nodiscard]] SendStatistics GetSendStatistics() const override {
     return connection_ && *connection_ ? (*connection_)->GetSendStatistics() : SendStatistics();
   }
   void EnableResetOnClose() final {

@@ -15,6 +15,11 @@ class TlsHandshake final : public PendingConnection {
     session_->IsServer() ? ReceiveFlight() : RunStep();
   }
 
+  // They show whether a handshake waits for the network or for the peer's process.
+  [[nodiscard]] SendStatistics GetSendStatistics() const override {
+    return connection_ ? connection_->GetSendStatistics() : PendingConnection::GetSendStatistics();
+  }
+
  private:
   void ReceiveFlight() {
     const auto count = session_->ReceiveCiphertext(*connection_);

@@ -6,6 +6,7 @@ namespace {
 constexpr uint32_t kGroupSize = 8;
 constexpr int kViewerCount = 1200;
 constexpr int kTitleCount = 6;
+constexpr size_t kUnitLength = 1000;
 // Of a socket or the disk. The viewers then take 62% of each node's CPU time, and nearly all of it beside a dead node.
 constexpr double kSecondsPerCall = 1e-3;
 
@@ -14,7 +15,7 @@ class CpuOverloadTest : public ContinuityFixture {
  protected:
   CpuOverloadTest() : ContinuityFixture(MakeUnmirroredPlan()) {
     for (int index = 0; index < kTitleCount; ++index)
-      SaveTitle(std::vector<size_t>(600, 1000), 2s, fmt::format("film-{}", index));
+      SaveTitle(std::vector<size_t>(600, kUnitLength), 2s, fmt::format("film-{}", index));
     for (int index = 0; index < kViewerCount; ++index) {
       StartPlayer(1e8, 3000, 2s * (index * 7 % 500), fmt::format("film-{}", index % kTitleCount));
       world_.RunFor(5ms);
@@ -78,6 +79,14 @@ TEST_F(CpuOverloadTest, UnitsGoBeforeReportsThatNoLongerFit) {
   ExpectAllPlayFor(20s);
 }
 
+TEST_F(CpuOverloadTest, AllViewersReconnectAfterAPauseThatOutlastsTheirConnections) {
+  SetCpuShare(0);
+  world_.RunFor(30s);
+  SetCpuShare(1);
+  world_.RunFor(36s);
+  ExpectAllPlayFor(6s);
+}
+
 class CpuRecoveryTest : public CpuOverloadTest, public testing::WithParamInterface<double> {};
 
 TEST_P(CpuRecoveryTest, AllViewersPlaySixSecondsAfterAShortfall) {
@@ -87,7 +96,8 @@ TEST_P(CpuRecoveryTest, AllViewersPlaySixSecondsAfterAShortfall) {
   SetCpuShare(1);
   world_.RunFor(6s);
   ExpectAllPlayFor(14s);
-  EXPECT_EQ(SumEvents(&EventCounter::discarded_byte_count), 0);
+  // A hedged unit may arrive twice. Any other would be discarded because a node sent it by an outdated playhead.
+  EXPECT_LE(SumEvents(&EventCounter::discarded_byte_count), kUnitLength * SumEvents(&EventCounter::hedge_count));
 }
 
 INSTANTIATE_TEST_SUITE_P(CpuShares, CpuRecoveryTest, testing::Values(0, 0.05, 0.2));
