@@ -33,6 +33,7 @@ group's scan sequential, so each node may be one page ahead.
 | An owner's writes, copies to shards, and revocations to other holders | 1,000 records |
 | Imports and hints | 2,000 and 1,000 records, as before |
 | Markers from a node or an owner | 1 MiB, plus the markers of one title in a delivery |
+| `GET /v1/titles` | 1,000 titles or 1 MiB |
 | `GET /v1/positions` and `GET /v1/viewings` | 2 MiB and 10,000 rows, plus one step of the scan |
 | `GET /v1/viewing-totals` and `GET /v1/revocations` | No pages. They are formatted on a worker thread, and a client reads 512 MiB |
 | Viewers in a poll, and a peer's recent revocations | None, but at about 10 bytes each a message holds 3,000,000 |

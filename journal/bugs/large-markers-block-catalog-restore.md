@@ -9,4 +9,6 @@ The owner's listing for a rebuild had the same limit by count, and its deliverie
 
 **Fix.** All three end at 1 MiB (`PageBudget`). A delivery still has all markers of a title that it includes, so that a node never learns of only some.
 
-**Test.** `MarkerLogTest.PagesOfLargeMarkersAreBoundedInBytes`.
+`GET /v1/titles` had the same mistake: 1,000 titles with 40 tracks were 27 MB, and blocked a head-end for 0.6 s. Its pages end at 1 MiB too.
+
+**Tests.** `MarkerLogTest.PagesOfLargeMarkersAreBoundedInBytes` and `test_large_titles.py`.

@@ -9,4 +9,6 @@
 **Fix.** A worker thread sorts the keys and formats one row at a time. A report on one account reads only that account's bucket. Four of those and two full scans run at once, the others wait,
 and more than 64 in all are refused with 503 and `Retry-After`. The shedder alone would not do: it stops counting a request after 1 s.
 
+`viewings list` keeps each row as text until it has sorted them, not as a JSON value.
+
 **Tests.** `ViewingRoutesTest.ExcessReportsAreRefusedWhileEarlierOnesWait` and `AReportOnOneAccountHasOnlyItsStreams`. No test times the loop.

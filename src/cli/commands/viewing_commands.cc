@@ -31,12 +31,6 @@ struct ReportCommand {
     return context.OpenSession(Role::kBackend).CallApi({.target = std::move(path), .timeout = kReportTimeout});
   }
 
-  void PrintReport(CommandContext& context, std::span<const std::string_view> columns, const Json& rows,
-                   Table table) const {
-    if (!is_csv) return context.PrintResult(rows, FormatTable(std::move(table)));
-    OutputStream("-").Write(AsBytes(FormatCsvHeader(columns) + FormatCsvRows(columns, rows)));
-  }
-
   static std::string FormatWatchedTime(const Json& row) {
     return FormatDuration(row.at("watched_s")) + (row.at("is_stale") ? " (stale)" : "");
   }
@@ -46,21 +40,38 @@ struct ReportCommand {
 };
 
 struct ListViewingsCommand : ReportCommand {
+  // A month has millions of rows, so each is kept as text, which is a fraction of the size of its Json value.
+  struct Row {
+    int64_t start_unix_s = 0;
+    std::vector<std::string> cells;  // Of the table, or only the row's CSV or JSON text.
+  };
+
+  [[nodiscard]] std::vector<std::string> FormatCells(const CommandContext& context, const Json& row) const {
+    if (is_csv) return {FormatCsvRows(kViewingColumns, Json::array({row}))};
+    if (context.is_json()) return {SerializeJson(row)};
+    return {row.at("stream_id"), FormatWatchedTime(row), row.at("source"), row.at("account"), row.at("title")};
+  }
+
   void Run(CommandContext& context) {
-    Json rows = Json::array();
+    std::vector<Row> rows;
     do {
-      Json page = FetchReport(context, "/v1/viewings");
-      for (Json& row : page.at("viewings")) rows.push_back(std::move(row));
+      const Json page = FetchReport(context, "/v1/viewings");
+      for (const Json& row : page.at("viewings")) rows.push_back({row.at("start_unix_s"), FormatCells(context, row)});
       parameters["after"] = page.at("next_after");
     } while (!parameters["after"].empty());
-    std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
-      return left.at("start_unix_s") < right.at("start_unix_s");
-    });
-    Table table = {{"STREAM", "WATCHED", "SOURCE", "ACCOUNT", "TITLE"}};
-    for (const Json& row : rows)
-      table.push_back(
-          {row.at("stream_id"), FormatWatchedTime(row), row.at("source"), row.at("account"), row.at("title")});
-    PrintReport(context, kViewingColumns, rows, std::move(table));
+    std::ranges::stable_sort(rows, {}, &Row::start_unix_s);
+    if (!is_csv && !context.is_json()) {
+      Table table = {{"STREAM", "WATCHED", "SOURCE", "ACCOUNT", "TITLE"}};
+      for (Row& row : rows) table.push_back(std::move(row.cells));
+      return context.PrintResult({}, FormatTable(std::move(table)));
+    }
+    std::string text = is_csv ? FormatCsvHeader(kViewingColumns) : "[";
+    for (const Row& row : rows) {
+      if (!is_csv) text += &row == rows.data() ? "\n  " : ",\n  ";
+      text += row.cells.front();
+    }
+    if (!is_csv) text += rows.empty() ? "]\n" : "\n]\n";
+    OutputStream("-").Write(AsBytes(text));
   }
 };
 
@@ -78,7 +89,8 @@ struct ViewingTotalsCommand : ReportCommand {
       table.push_back({row.at("from"), row.at("to"), row.at("stream_count").dump(), FormatWatchedTime(row),
                        FormatDuration(row.at("estimated_s")), row.at("title")});
     }
-    PrintReport(context, kViewingTotalColumns, rows, std::move(table));
+    if (!is_csv) return context.PrintResult(rows, FormatTable(std::move(table)));
+    OutputStream("-").Write(AsBytes(FormatCsvHeader(kViewingTotalColumns) + FormatCsvRows(kViewingTotalColumns, rows)));
   }
 };
 
