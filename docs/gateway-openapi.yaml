@@ -76,7 +76,7 @@ paths:
                   description: If that stream is revoked, admit a new one at its position instead of answering 404.
                 allow_stale_position:
                   type: boolean
-                  description: If the stream's group is unavailable or lost, resume from a position that may be about 30 s older.
+                  description: If the stream's group, or one that it has just left, is unavailable or lost, resume from a position that may be about 30 s older.
                 delivery:
                   enum: [gateway, direct]
                   default: gateway

@@ -285,7 +285,7 @@ paths:
     delete:
       operationId: revokeStream
       summary: Revoke a stream
-      description: Evicts its viewer. Later resumes and renewals fail with 403; the position stays readable.
+      description: Evicts its viewer. Later resumes and renewals fail with 403; the position stays readable. It fails with 503 while an unavailable group may still serve one of the stream's tickets.
       security: [{backend: []}]
       responses:
         "200": {$ref: "#/components/responses/Stream"}
@@ -321,7 +321,7 @@ paths:
                 max_height: {type: integer, description: "As for an admission. Without it, the stream keeps its limit; 0 removes that."}
                 allow_stale_position:
                   type: boolean
-                  description: If the exact position is only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older.
+                  description: If the exact position may be only in a group that is unavailable or abandoned, continues from the copy in the account's shard, which is up to about 30 s older, or from the group to which the stream has moved.
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -1514,7 +1514,7 @@ components:
         state: {enum: [playing, paused, stopped, revoked], description: The first two have a reservation.}
         viewer_epoch: {type: integer, description: Rises with each new viewer of the stream.}
         resume_epoch: {type: integer, format: int64, description: That of the stream's latest ticket.}
-        is_stale: {type: boolean, description: "The stream's group is unavailable or abandoned, so the other fields may be about 30 s older than its own."}
+        is_stale: {type: boolean, description: "The stream's group is unavailable or abandoned, so the other fields may be about 30 s older than its own. Or the stream has moved from such a group, which may have a later report; a lookup then succeeds without `allow_stale_position`."}
         update_unix_s: {type: integer}
     ClusterStatus:
       type: object

@@ -25,10 +25,11 @@ class Mutation:
     path: str
     pattern: str
     replacement: str
-    needs_rollbacks: bool = False  # These four select the simulator's workload.
+    needs_rollbacks: bool = False  # These five select the simulator's workload.
     needs_disk_faults: bool = False
     needs_shard_faults: bool = False
     needs_moves: bool = False
+    needs_position_faults: bool = False
     # The path, pattern and replacement of each further edit that the bug consists of.
     other_edits: tuple[tuple[str, str, str], ...] = ()
 
@@ -50,6 +51,7 @@ class Mutation:
             "--disks": self.needs_disk_faults,
             "--shards": self.needs_shard_faults,
             "--moves": self.needs_moves,
+            "--positions": self.needs_position_faults,
         }
         return tuple(flag for flag, is_set in flags.items() if is_set)
 
@@ -200,8 +202,8 @@ MUTATIONS = [
         "a stream leaves a lost group with its shard's position",
         "Position",
         "src/headend/streams/stream_transition.cc",
-        r"if \(ticket_\.group\(\) != owner_\.group\) AdoptPosition\(renew\);",
-        "if (ticket_.group() != owner_.group) AdoptPosition({});",
+        r"AdoptPosition\(renew\);",
+        "AdoptPosition({});",
         needs_moves=True,
     ),
     Mutation(
@@ -211,6 +213,22 @@ MUTATIONS = [
         r"CheckViewerEpoch\(record_, renew\.resume_epoch\(\)\)",
         "CheckViewerEpoch(record_, ticket_.group() == owner_.group ? renew.resume_epoch() : ticket_.resume_epoch())",
         needs_moves=True,
+    ),
+    Mutation(
+        "a new owner does not look for missing copies",
+        "Position",
+        "src/headend/admission/reservation_tracker.cc",
+        r"copy_search_ = FindMissingCopies\(\);",
+        "",
+        needs_position_faults=True,
+    ),
+    Mutation(
+        "a group that cannot be fenced counts as fenced",
+        "Access",
+        "src/headend/streams/move_origin.cc",
+        r"if \(!stored && origin\.state\(\) != Origin::ENDED\) result = ForwardError\(stored\);",
+        "",
+        needs_position_faults=True,
     ),
 ]
 

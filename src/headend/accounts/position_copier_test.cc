@@ -141,6 +141,21 @@ TEST_F(ShardCopyTest, TheRevocationOfAUrlOmitsAStreamThatAnotherUrlHasResumedSin
   EXPECT_EQ(RevokeLink(links[2]).value().at("streams").size(), 1);
 }
 
+TEST_F(ShardCopyTest, AnOlderPointerInTheSuccessorOfAnAbandonedGroupDoesNotHideAStream) {
+  const Admission admission = WatchAndStop("customer", 10s);
+  const auto continue_in_group = [&](int group, Duration position) {
+    SetServingGroup(group);
+    ReportPosition(ResumeStream(admission).value(), {.media_time = position, .is_closed = true});
+    world.RunFor(3s);
+  };
+  continue_in_group(1, 20s);
+  continue_in_group(2, 30s);
+  continue_in_group(0, 40s);
+  SetServingGroup(1);
+  AbandonGroup(0);  // Its successor, group 1, points to group 2, and that one to group 0.
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 40s);
+}
+
 TEST_F(ShardCopyTest, DrainingGroupsKeepTheirShardsWhileTooFewOthersRemain) {
   const proto::LinkClaims link = SignLink();
   const Admission admission = WatchAndStop("customer", 100s);

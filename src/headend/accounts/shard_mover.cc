@@ -2,6 +2,7 @@
 
 #include "headend/accounts/revocation_set.h"
 #include "headend/accounts/shard_entry.h"
+#include "headend/accounts/stream_registry.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
@@ -125,7 +126,7 @@ size_t ShardMover::RouteRecord(const ShardTable& table, proto::StreamRecord reco
   } else if (record.ticket().resume_epoch() != 0 && !IsPositionLost(context_.cluster, record) &&
              (holder == group_ || context_.cluster.IsGroupRemoved(holder))) {
     ReleaseIfGroupIsRemoved(context_.cluster, record);
-    const bool is_final = !HasReservation(record, holder);
+    const bool is_final = IsFinalState(context_.cluster, record);
     for (const ShardIndex shard : ListShards(record.ticket())) add_entry(MakeShardEntry(record, shard, is_final));
   }
   return copy_count;

@@ -81,7 +81,9 @@ Task<LocatedStream> StreamLocator::LocateStream(const Operation& operation) {
   record.clear_may_be_stale();
   Result<> confirmed = co_await ConfirmHolder(record);
   if (!confirmed) co_return ForwardError(confirmed);
-  stream.is_elsewhere = IsElsewhere(record) && IsHolderAvailable(record, operation);
+  // A pointer to an abandoned group leads to its successor, whose own pointer may be older and lead back.
+  const bool may_be_in_cycle = operation.hop_count() >= 2;
+  stream.is_elsewhere = IsElsewhere(record) && IsHolderAvailable(record, operation) && !may_be_in_cycle;
   const bool is_limit_check = operation.look_up().limit_ballot() != 0 && HasReservation(record, group_);
   if (stream.is_elsewhere || (is_limit_check && !stored->may_be_stale())) co_return stream;
 

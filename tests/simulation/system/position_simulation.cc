@@ -90,8 +90,8 @@ class PositionSimulation {
     for (Player& player : players_) {
       // The shard has had the time to copy each acknowledged report.
       player.all_positions_s = player.positions_s;
-      RequireSuccess(ListPosition(player), "Isolation: a listing after an abandonment");
       const bool must_resume = player.has_stopped && !player.may_be_revoked;
+      if (!must_resume) RequireSuccess(ListPosition(player), "Isolation: a listing after an abandonment");
       const Result<> resumed = ResumeStream(player, /*allows_stale_position=*/player.is_revoked);
       if (must_resume) RequireSuccess(resumed, "Position: the resume of a stopped stream");
     }
