@@ -46,9 +46,10 @@ class GatewayImpl : public Gateway {
       if (!server) return ForwardError(server);
       (*server)->SetAuthenticator(std::bind_front(AuthenticatePlayer, std::cref(shard)));
       (*server)->SetSoftConnectionLimit([this] { return monitor_.soft_connection_limit(); });
-      AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
-      AddCdnRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_}, options);
-      AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
+      const RouteContext context{shard.runtime, shard.keys, pool_, monitor_.capacity(), response_budget_};
+      AddPlaybackRoutes(**server, context);
+      AddCdnRoutes(**server, context, options);
+      AddLinkRoutes(**server, context);
       AddWebAssetRoutes(**server, "/player/", GetPlayerAssets(), /*connect_sources=*/"*");
       AddWebAssetRoutes(**server, "/loader/", GetLoaderAssets());
       AddHealthRoute(**server, shard.runtime, [] { return true; });

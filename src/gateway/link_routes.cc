@@ -21,7 +21,6 @@ bool HasHiddenStart(const Presentation& presentation) {
 }
 
 constexpr uint32_t kTitlesPerPage = 200;
-constexpr Duration kMaxPosterDelay = 10s;
 
 std::string SignPlayback(const KeyRing& keys, const StartedPlayback& playback) {
   proto::PlaybackClaims claims = playback.claims;
@@ -74,17 +73,17 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
 }
 
 // No reservation covers a poster, so it waits for spare capacity.
-Task<> ReplyWithPoster(Shard& shard, PlayerCall call, Poster poster) {
-  EventLoop& loop = shard.runtime.loop;
-  const TimePoint deadline = loop.Now() + kMaxPosterDelay;
-  while (!call.IsHeadRequest()) {
-    const auto retry_time = shard.gateway_capacity.TryChargeSpareCapacity(poster.content.size(), loop.Now());
-    if (!retry_time) break;
-    if (*retry_time > deadline) {
-      call.Fail(MakeError(ErrorCode::kUnavailable, "the gateway has no spare capacity for a poster; retry later"));
+Task<> ReplyWithPoster(Shard& shard, PlayerCall call, Poster poster, uint64_t link_id) {
+  const RequestScope scope{call.GetAbortFlag(), shard.runtime.loop.Now()};
+  if (!call.IsHeadRequest()) {
+    const TransferQueue::Transfer transfer{.byte_count = poster.content.size(), .client_id = link_id};
+    const Result<> has_turn =
+        co_await shard.poster_waiter.AwaitTurn(scope, "the gateway has no spare capacity for a poster",
+                                               shard.gateway_capacity.GetSpareQueue(scope.start_time), transfer);
+    if (!has_turn) {
+      call.Fail(ForwardError(has_turn));
       co_return {};
     }
-    co_await SleepFor(loop, *retry_time - loop.Now());
   }
   call.ReplyFile(poster.content_type, {poster.content}, poster.checksum, shard.gzip_cache);
   co_return {};
@@ -96,13 +95,14 @@ void SendPoster(const std::shared_ptr<PosterCache>& cache, Shard& shard, const P
   if (!link.title().empty() && NormalizeTitleName(title) != NormalizeTitleName(link.title()))
     return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
   link.set_title(title);  // CheckLink then also checks the title's availability window.
-  StreamApi(shard.playbacks.headend()).CheckLink(link, [cache, &shard, call, title](const Result<>& checked) {
-    if (!checked) return call.Fail(ForwardError(checked));
-    cache->FetchPoster(shard.playbacks.headend(), title, call.GetParameter("id"),
-                       call.ContinueWith([cache, &shard, call](const Poster& poster) {
-                         shard.poster_replies.AddTask(ReplyWithPoster(shard, call, poster));
-                       }));
-  });
+  StreamApi(shard.playbacks.headend())
+      .CheckLink(link, [cache, &shard, call, title, link_id = link.link_id()](const Result<>& checked) {
+        if (!checked) return call.Fail(ForwardError(checked));
+        cache->FetchPoster(shard.playbacks.headend(), title, call.GetParameter("id"),
+                           call.ContinueWith([cache, &shard, call, link_id](const Poster& poster) {
+                             shard.poster_replies.AddTask(ReplyWithPoster(shard, call, poster, link_id));
+                           }));
+      });
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
@@ -182,8 +182,8 @@ void AddLinkRoutes(HttpServer& server, RouteContext context) {
       if (is_download) call.ChargeReplyTo(context.response_budget, link->link_id(), StreamId{});
       context.shards.PostTask(link->link_id(), [=](Shard& shard) { handler(shard, call, *link); });
     };
-    AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), std::move(parameters),
-                   authorize_call);
+    AddPlayerRoute(server, context.runtime, context.capacity, method, "/links/{token}/" + std::string(path),
+                   std::move(parameters), authorize_call);
   };
   add_route("GET", "titles", ListTitles,
             {QueryParameter::MakePossiblyEmpty("after"), QueryParameter::MakePossiblyEmpty("search"),

@@ -15,10 +15,15 @@ std::optional<Cmcd> ReadCmcd(const PlayerCall& call) {
                                  call.GetHeader("cmcd-status"), call.GetHeader("cmcd-session")));
 }
 
+// Answers a HEAD request for a file that only an open playback has.
+void SendContentType(const PlayerCall& call, Playback& playback, const char* content_type) {
+  playback.InspectMedia(call.GetAbortFlag(), call.ContinueWith([=](PlaybackMedia*) { call.Reply(content_type, {}); }));
+}
+
 void SendManifest(std::string_view name, Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims,
                   Playback& playback) {
-  if (!claims.link().is_cdn() || (call.IsHeadRequest() && !playback.has_reservation()))
-    return SendFile(shard, call, claims, playback, std::string(name));
+  if (!claims.link().is_cdn()) return SendFile(shard, call, claims, playback, std::string(name));
+  if (call.IsHeadRequest()) return SendContentType(call, playback, GetManifestType(name));
   playback.set_is_unused(false);
   playback.OpenMedia(call.GetAbortFlag(), call.ContinueWith([&shard, call, name](PlaybackMedia* media) {
     call.ReplyFile(GetManifestType(name), media->files.GetCdnManifest(name, call.GetParameter("token")), std::nullopt,
@@ -27,6 +32,7 @@ void SendManifest(std::string_view name, Shard& shard, const PlayerCall& call, c
 }
 
 void SendSegmentMap(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& /*claims*/, Playback& playback) {
+  if (call.IsHeadRequest()) return SendContentType(call, playback, "application/json");
   playback.set_is_unused(false);
   playback.OpenMedia(call.GetAbortFlag(), call.ContinueWith([&shard, call, &playback](PlaybackMedia* media) {
     const Result<std::string> map = WriteSegmentMap(media->files, call.GetParameter("track"), playback.GetGrant());
@@ -90,13 +96,14 @@ void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims&
       plan ? call.Reply(plan->content_type, {}) : call.Fail(ForwardError(plan));
     }));
   }
+  const auto send_file = call.ContinueWith([&shard, call](Playback::File file) {
+    call.SetChargedByteCount(file.charged_byte_count);
+    call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache, file.is_immutable);
+  });
+  if (call.IsHeadRequest()) return playback.InspectFile(std::move(path), claims, call.GetAbortFlag(), send_file);
   playback.set_is_unused(false);
   if (call.GetParameter("delivery") == "gateway") playback.ReserveFullRate();
-  playback.ReadFile(std::move(path), claims, ReadCmcd(call), call.GetAbortFlag(),
-                    call.ContinueWith([&shard, call](Playback::File file) {
-                      call.ReplyFile(file.content_type, std::move(file.body), file.entity_tag, shard.gzip_cache,
-                                     file.is_immutable);
-                    }));
+  playback.ReadFile(std::move(path), claims, ReadCmcd(call), call.GetAbortFlag(), send_file);
 }
 
 void AddPlaybackRoute(HttpServer& server, RouteContext context, const std::string& method, const std::string& pattern,
@@ -114,8 +121,8 @@ void AddPlaybackRoute(HttpServer& server, RouteContext context, const std::strin
       handler(shard, call, claims, shard.playbacks.GetPlayback(claims));
     });
   };
-  AddPlayerRoute(server, context.runtime, method, pattern, {QueryParameter::MakeChoice("delivery", {"gateway"})},
-                 authorize_call);
+  AddPlayerRoute(server, context.runtime, context.capacity, method, pattern,
+                 {QueryParameter::MakeChoice("delivery", {"gateway"})}, authorize_call);
 }
 
 void AddPlaybackRoutes(HttpServer& server, RouteContext context) {

@@ -8,6 +8,8 @@ namespace {
 
 // A paused player stops reading inside a segment, and some take a truncated segment for the end of the title.
 constexpr Duration kPausedDownloadTimeout = 12h;
+// The typical length of a response's header.
+constexpr uint64_t kHeaderLength = 400;
 
 // A browser rejects the wildcard for a player that sends cookies. No route reads them, so any origin may do that.
 void AllowOrigin(const HttpRequest& request, HttpResponse& response) {
@@ -22,18 +24,22 @@ void AllowOrigin(const HttpRequest& request, HttpResponse& response) {
 
 struct PlayerCall::State {
   EventLoop& server_loop;
+  GatewayCapacity& capacity;
   HttpRequest request;
   HttpResponder responder;
   Counters counters;
   std::function<std::shared_ptr<void>(uint64_t byte_count)> reserve_memory;
+  uint64_t charged_byte_count = 0;
 };
 
 PlayerCall::Counters::Counters(prometheus::Registry& registry)
     : sent_bytes(GetSentByteCounter(registry)),
       refusals(GetCounter(registry, "gateway_refusals_total", "Requests that were refused for lack of capacity.")) {}
 
-PlayerCall::PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponder responder, Counters counters)
-    : state_(std::make_shared<State>(State{server_loop, std::move(request), std::move(responder), counters})) {}
+PlayerCall::PlayerCall(EventLoop& server_loop, GatewayCapacity& capacity, HttpRequest request, HttpResponder responder,
+                       Counters counters)
+    : state_(
+          std::make_shared<State>(State{server_loop, capacity, std::move(request), std::move(responder), counters})) {}
 
 const std::string& PlayerCall::GetParameter(const std::string& name) const { return state_->request.parameters[name]; }
 
@@ -58,6 +64,8 @@ std::shared_ptr<const std::atomic<bool>> PlayerCall::GetAbortFlag() const { retu
 void PlayerCall::ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const {
   state_->reserve_memory = [=](uint64_t byte_count) { return budget.TryReserve(byte_count, link_id, stream); };
 }
+
+void PlayerCall::SetChargedByteCount(uint64_t byte_count) const { state_->charged_byte_count = byte_count; }
 
 void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {
   SendWithinBudget({.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)});
@@ -101,7 +109,11 @@ void PlayerCall::Fail(ApiError error) const {
     state_->counters.refusals.Increment();
     if (error.retry_after == 0s) error.retry_after = kRefusalRetryDelay;
   }
-  SendResponse(EncodeApiResult(std::unexpected(error)));
+  HttpResponse response = EncodeApiResult(std::unexpected(error));
+  // nginx can try the next gateway after a 403 without taking this one for failed; see packaging/nginx.conf.
+  if (error.code == ErrorCode::kResourceExhausted && GetHeader("stripecast-refusal-status") == "403")
+    response.status = 403;
+  SendResponse(std::move(response));
 }
 
 void PlayerCall::SendResponse(HttpResponse response) const {
@@ -109,19 +121,28 @@ void PlayerCall::SendResponse(HttpResponse response) const {
   response.headers["access-control-expose-headers"] = "content-range, etag, retry-after";
   response.headers.try_emplace("cache-control", "no-store");  // A cached response would hide the player's progress.
   response.headers["x-content-type-options"] = "nosniff";
-  for (const Buffer& part : response.body_parts)
-    state_->counters.sent_bytes.Increment(static_cast<double>(part.size()));
-  state_->server_loop.Post(std::bind_front(std::move(state_->responder), std::move(response)));
+  uint64_t body_length = 0;
+  for (const Buffer& part : response.body_parts) body_length += IsHeadRequest() ? 0 : part.size();
+  state_->counters.sent_bytes.Increment(static_cast<double>(body_length));
+  const int64_t uncharged_byte_count = static_cast<int64_t>(kHeaderLength + response.body.size() + body_length) -
+                                       static_cast<int64_t>(state_->charged_byte_count);
+  state_->server_loop.Post([&loop = state_->server_loop, &capacity = state_->capacity, uncharged_byte_count,
+                            respond = std::move(state_->responder), response = std::move(response)]() mutable {
+    capacity.GetLinkQueue(loop.Now()).Charge(uncharged_byte_count, loop.Now());
+    respond(std::move(response));
+  });
 }
 
-void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
-                    std::vector<QueryParameter> parameters, const std::function<void(const PlayerCall&)>& handler) {
+void AddPlayerRoute(HttpServer& server, Runtime runtime, GatewayCapacity& capacity, const std::string& method,
+                    const std::string& pattern, std::vector<QueryParameter> parameters,
+                    const std::function<void(const PlayerCall&)>& handler) {
   const PlayerCall::Counters counters(runtime.metrics);
-  server.AddRoute(method, pattern, [=, parameters = std::move(parameters)](HttpRequest request, HttpResponder respond) {
-    const Result<> checked = CheckQueryParameters(request.target, parameters, UnknownKeys::kIgnore);
-    const PlayerCall call(runtime.loop, std::move(request), std::move(respond), counters);
-    checked ? handler(call) : call.Fail(ForwardError(checked));
-  });
+  server.AddRoute(method, pattern,
+                  [=, &capacity, parameters = std::move(parameters)](HttpRequest request, HttpResponder respond) {
+                    const Result<> checked = CheckQueryParameters(request.target, parameters, UnknownKeys::kIgnore);
+                    const PlayerCall call(runtime.loop, capacity, std::move(request), std::move(respond), counters);
+                    checked ? handler(call) : call.Fail(ForwardError(checked));
+                  });
   server.AddRoute("OPTIONS", pattern, [](HttpRequest request, HttpResponder respond) {
     const std::string& names = request.headers["access-control-request-headers"];
     HttpResponse response{.status = 204,

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/file_response.h"
+#include "gateway/playback/gateway_capacity.h"
 #include "gateway/playback/retryable.h"
 #include "gateway/response_budget.h"
 #include "protocol/query_parameters.h"
@@ -20,7 +21,9 @@ class PlayerCall {
     prometheus::Counter& refusals;
   };
 
-  PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponder responder, Counters counters);
+  // The answer is charged to the link of `capacity`.
+  PlayerCall(EventLoop& server_loop, GatewayCapacity& capacity, HttpRequest request, HttpResponder responder,
+             Counters counters);
 
   // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
   [[nodiscard]] const std::string& GetParameter(const std::string& name) const;
@@ -35,6 +38,8 @@ class PlayerCall {
 
   // Makes a later Reply fail with kUnavailable if its body does not fit in `budget`.
   void ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const;
+  // The answer has taken a turn on the link for `byte_count` bytes, so only the difference is charged.
+  void SetChargedByteCount(uint64_t byte_count) const;
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
   // See MakeFileResponse. Caches may store the file only if `is_immutable` is set.
   void ReplyFile(std::string content_type, std::vector<Buffer> body_parts, std::optional<uint64_t> entity_tag,
@@ -65,7 +70,8 @@ class PlayerCall {
 
 // Adds a route and the answer to its CORS preflight. It ignores any query parameter that is not in `parameters`,
 // because players and CDNs add their own.
-void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
-                    std::vector<QueryParameter> parameters, const std::function<void(const PlayerCall&)>& handler);
+void AddPlayerRoute(HttpServer& server, Runtime runtime, GatewayCapacity& capacity, const std::string& method,
+                    const std::string& pattern, std::vector<QueryParameter> parameters,
+                    const std::function<void(const PlayerCall&)>& handler);
 
 }  // namespace stripecast

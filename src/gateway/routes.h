@@ -11,6 +11,7 @@ struct RouteContext {
   Runtime runtime;
   const KeyRing& keys;
   ShardPool& shards;
+  GatewayCapacity& capacity;
   const ResponseBudget& response_budget;
 };
 

@@ -11,13 +11,13 @@ namespace stripecast {
 // The playbacks of one event loop. Use it only on that loop.
 struct Shard {
   Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, GatewayCapacity& capacity,
-        UnitCache& cache)
+        UnitCache& cache, PlaybackStarter::StreamReleaser release_elsewhere)
       : runtime(worker),
         keys(std::move(initial_keys)),
         failover_urls(options.failover_urls),
         gateway_capacity(capacity),
         playbacks(runtime, keys, options, capacity, cache),
-        starter(runtime.loop, playbacks) {}
+        starter(runtime.loop, playbacks, std::move(release_elsewhere)) {}
 
   Runtime runtime;
   KeyRing keys;
@@ -26,6 +26,7 @@ struct Shard {
   GatewayCapacity& gateway_capacity;
   PlaybackTable playbacks;
   PlaybackStarter starter;
+  RequestWaiter poster_waiter{runtime.loop};
   TaskGroup poster_replies;
 };
 
@@ -43,6 +44,8 @@ class ShardPool {
 
  private:
   void DistributeKeys();
+  // See PlaybackStarter::StreamReleaser.
+  void ReleaseStream(EventLoop& caller_loop, StreamId id, Callback<> done);
 
   const KeyRing& keys_;
   UnitCache cache_;

@@ -9,8 +9,8 @@
 
 namespace stripecast {
 
-// Sends a summary of the gateway's metrics to each head-end once a second. Their answers state what all
-// gateways together may still admit. Failures are ignored.
+// Sends a summary of the gateway's metrics to each head-end once a second, and when a start needs a current limit.
+// Their answers state what all gateways together may still admit. Failures are ignored.
 class StatusReporter {
  public:
   // `keys` and `capacity` must outlive the reporter.
@@ -26,6 +26,8 @@ class StatusReporter {
   };
 
   void SendStatus();
+  // Runs `done` after the first answer to a later status, or once every head-end has failed.
+  void RefreshLimit(Callback<> done);
 
   Runtime runtime_;
   const KeyRing& keys_;
@@ -36,6 +38,9 @@ class StatusReporter {
   std::vector<std::unique_ptr<HeadendClient>> headends_;
   RecentIncrease stalls_;
   RecentIncrease refusals_;
+  std::vector<Callback<>> waiters_;  // For the next status.
+  uint64_t sent_status_id_ = 0;
+  uint64_t completed_status_id_ = 0;  // The latest that has an answer, or has failed.
   std::unique_ptr<Timer> timer_;
 };
 

@@ -130,10 +130,12 @@ bool StreamLease::IsPositionStored(uint64_t id) const {
 }
 
 void StreamLease::HandleNotice(SlotIndex slot, const proto::WatchNotice& notice) {
-  if (const PositionVersion version{notice.position_epoch(), notice.position_generation()}; version > stored_version_) {
+  const PositionVersion version{notice.position_epoch(), notice.position_generation(), notice.position_sequence()};
+  if (version > stored_version_) {
     stored_version_ = version;
     is_stored_as_paused_ = notice.is_paused();
   }
+  min_download_sequence_ = std::max(min_download_sequence_, notice.min_download_sequence());
   prefetch_depth_ = std::max(prefetch_depth_, notice.prefetch_depth());
   if (notice.kind() == proto::WatchNotice::SERVED_ELSEWHERE) {
     is_served_elsewhere_ = true;

@@ -57,6 +57,8 @@ class StreamLease {
   // The highest that a node has stated, and that report's state.
   [[nodiscard]] PositionVersion stored_version() const { return stored_version_; }
   [[nodiscard]] bool is_stored_as_paused() const { return is_stored_as_paused_; }
+  // The highest that a node has stated; see proto::WatchNotice.
+  [[nodiscard]] uint64_t min_download_sequence() const { return min_download_sequence_; }
   // The highest that this gateway or a node has stated, or 0; see PrefetchDetector.
   [[nodiscard]] uint32_t prefetch_depth() const { return prefetch_depth_; }
   [[nodiscard]] TimePoint hold_end_time() const { return hold_end_time_; }
@@ -85,6 +87,7 @@ class StreamLease {
   bool is_served_elsewhere_ = false;
   bool is_stored_as_paused_ = false;
   PositionVersion stored_version_;
+  uint64_t min_download_sequence_ = 0;
   uint32_t prefetch_depth_ = 0;
   TimePoint hold_end_time_;
   TimePoint inherited_hold_end_time_;

@@ -23,9 +23,9 @@ UnitCache::EvictionOrder::iterator UnitCache::RecordUse(const UnitKey& key, Unit
   return eviction_order_.emplace(use == UnitUse::kPending ? now + kPendingUseBonus : now, key);
 }
 
-bool UnitCache::HasUnit(const UnitKey& key, GroupIndex group) {
+bool UnitCache::HasUnit(const FetchKey& key) {
   const std::scoped_lock lock(mutex_);
-  return entries_.contains(key) || readers_.contains(FetchKey(key, group));
+  return entries_.contains(std::get<UnitKey>(key)) || fetches_.contains(key);
 }
 
 Buffer UnitCache::FindUnit(const UnitKey& key, UnitUse use, TimePoint now) {
@@ -37,28 +37,31 @@ Buffer UnitCache::FindUnit(const UnitKey& key, UnitUse use, TimePoint now) {
   return entry->second.data;
 }
 
-bool UnitCache::AwaitUnit(const UnitKey& key, Reader reader) {
+bool UnitCache::AwaitUnit(const FetchKey& key, Reader reader) {
   const std::scoped_lock lock(mutex_);
-  if (const auto entry = entries_.find(key); entry != entries_.end()) {
+  if (const auto entry = entries_.find(std::get<UnitKey>(key)); entry != entries_.end()) {
     PostResult(reader.loop, std::move(reader.done), entry->second.data);
     return false;
   }
-  std::vector<Reader>& readers = readers_[FetchKey(key, reader.claim.group)];
-  if (!readers.empty() && reader.claim.Outranks(readers.front().claim, reader.loop.Now())) {
-    Reader& fetcher = readers.front();
-    fetcher.claim = reader.claim;
-    fetcher.loop.Post(std::bind_front(fetcher.raise_claim, reader.claim));
+  auto& [claim, readers] = fetches_[key];
+  if (readers.empty()) {
+    claim = reader.claim;
+  } else if (reader.claim.Outranks(claim, reader.loop.Now())) {
+    claim = reader.claim;
+    readers.front().loop.Post(std::bind_front(readers.front().raise_claim, claim));
   }
   readers.push_back(std::move(reader));
   return readers.size() == 1;
 }
 
-void UnitCache::CompleteFetch(const UnitKey& key, GroupIndex group, const Result<Buffer>& data, TimePoint now) {
+void UnitCache::CompleteFetch(const FetchKey& fetch_key, const std::string& ticket, const Result<Buffer>& data,
+                              TimePoint now) {
+  const auto& key = std::get<UnitKey>(fetch_key);
   std::vector<Reader> readers;
   std::vector<Buffer> evicted_units;  // Freed outside the lock.
   {
     const std::scoped_lock lock(mutex_);
-    readers = std::move(readers_.extract(FetchKey(key, group)).mapped());
+    readers = std::move(fetches_.extract(fetch_key).mapped().readers);
     if (data && !entries_.contains(key)) {
       entries_[key] = {*data, RecordUse(key, readers.back().use, now)};
       byte_count_ += data->size() + kEntryOverhead;
@@ -73,7 +76,9 @@ void UnitCache::CompleteFetch(const UnitKey& key, GroupIndex group, const Result
     fetch_count_.Increment();
     fetched_bytes_.Increment(static_cast<double>(data->size()));
   }
-  for (Reader& reader : readers) PostResult(reader.loop, std::move(reader.done), data);
+  const auto claimant = std::ranges::find(readers, ticket, [](const Reader& reader) { return reader.claim.ticket; });
+  for (auto reader = readers.begin(); reader != readers.end(); ++reader)
+    PostResult(reader->loop, std::move(reader->done), data || reader == claimant ? data : Result<Buffer>());
 }
 
 }  // namespace stripecast

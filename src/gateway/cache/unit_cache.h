@@ -11,7 +11,8 @@ namespace stripecast {
 // SourceLayout::content_id, a unit, and whether it is for a CDN. Nodes send those last, so no other playback may wait
 // for their fetches.
 using UnitKey = std::tuple<std::pair<TitleId, Checksum>, UnitIndex, bool>;
-using FetchKey = std::pair<UnitKey, GroupIndex>;
+// A unit, and the group and the StripeMap's seed of the replica from which it is fetched.
+using FetchKey = std::tuple<UnitKey, GroupIndex, uint64_t>;
 
 // What a reader does with a unit, which decides how long it is worth keeping.
 enum class UnitUse : uint8_t {
@@ -27,21 +28,23 @@ class UnitCache {
     EventLoop& loop;
     UnitUse use = UnitUse::kFinal;
     FetchClaim claim;
-    // Both run on `loop`. The second is used only if the reader has to fetch the unit, for the claim of a later one.
+    // Both run on `loop`. The first gets an empty buffer if the fetch has failed under another's claim. The second is
+    // used only if the reader has to fetch the unit, for the claim of a later one.
     Completion<Buffer> done;
     std::function<void(FetchClaim)> raise_claim;
   };
 
   UnitCache(prometheus::Registry& metrics, size_t max_byte_count);
 
-  // Returns whether the unit is present or being fetched from `group`.
-  [[nodiscard]] bool HasUnit(const UnitKey& key, GroupIndex group);
+  // Returns whether the unit is present or being fetched from that replica.
+  [[nodiscard]] bool HasUnit(const FetchKey& key);
   // Returns an empty buffer unless the unit is present.
   Buffer FindUnit(const UnitKey& key, UnitUse use, TimePoint now);
-  // Posts the unit to `reader.done` when it is present. Returns true if nobody fetches it from the reader's group
+  // Posts the unit to `reader.done` when it is present. Returns true if nobody fetches it from that replica
   // yet: the caller must then do so, and call CompleteFetch. So no reader waits for another group, which may be down.
-  bool AwaitUnit(const UnitKey& key, Reader reader);
-  void CompleteFetch(const UnitKey& key, GroupIndex group, const Result<Buffer>& data, TimePoint now);
+  bool AwaitUnit(const FetchKey& key, Reader reader);
+  // `ticket` is that of the fetch's last claim.
+  void CompleteFetch(const FetchKey& key, const std::string& ticket, const Result<Buffer>& data, TimePoint now);
 
  private:
   using EvictionOrder = std::multimap<TimePoint, UnitKey>;
@@ -49,6 +52,11 @@ class UnitCache {
   struct Entry {
     Buffer data;
     EvictionOrder::iterator position;
+  };
+
+  struct Fetch {
+    FetchClaim claim;             // The highest.
+    std::vector<Reader> readers;  // The first fetches the unit.
   };
 
   EvictionOrder::iterator RecordUse(const UnitKey& key, UnitUse use, TimePoint now);
@@ -63,7 +71,7 @@ class UnitCache {
   absl::node_hash_map<UnitKey, Entry> entries_;
   EvictionOrder eviction_order_;
   size_t byte_count_ = 0;
-  absl::node_hash_map<FetchKey, std::vector<Reader>> readers_;  // The first of each list fetches the unit.
+  absl::node_hash_map<FetchKey, Fetch> fetches_;
 };
 
 }  // namespace stripecast

@@ -20,8 +20,11 @@ bool IsLastingError(const Error& error) {
 }  // namespace
 
 bool FetchClaim::Outranks(const FetchClaim& other, TimePoint now) const {
-  const auto is_reserved = [now](const FetchClaim& claim) { return claim.deadline <= now + kViewerBuffer; };
-  return is_reserved(*this) && !is_reserved(other);
+  if (deadline > now + kViewerBuffer) return false;
+  if (other.deadline) return other.deadline > now + kViewerBuffer;
+  // The nodes demote the seeks of a viewer that repeats them, and delay starts in a burst. Only that viewer should
+  // wait.
+  return deadline && ticket != other.ticket;
 }
 
 UnitFetch::UnitFetch(std::shared_ptr<GroupClient> group, std::shared_ptr<const SourceLayout> layout, UnitIndex unit,
@@ -40,9 +43,10 @@ UnitFetch::UnitFetch(std::shared_ptr<GroupClient> group, std::shared_ptr<const S
 
 void UnitFetch::RaiseClaim(FetchClaim claim) {
   if (!claim.Outranks(claim_, loop_.Now())) return;
-  if (claim.seed != claim_.seed) claim.ticket = claim_.ticket;
-  claim_.ticket = std::move(claim.ticket);
-  claim_.deadline = claim.deadline;
+  const auto is_arriving = [](const Attempt& attempt) { return attempt.transfer->received_length() > 0; };
+  if (!claim_.deadline && std::ranges::any_of(attempts_, is_arriving)) return;
+  claim_ = std::move(claim);
+  error_.reset();
   start_time_ = loop_.Now();
   attempts_.clear();
   asked_slots_ = 0;

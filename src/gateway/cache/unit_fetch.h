@@ -8,12 +8,11 @@ namespace stripecast {
 
 // Under which reservation a unit is fetched, and by when. Copies may be passed to other threads.
 struct FetchClaim {
-  // Returns whether the nodes serve this claim as reserved work while `other` gets only spare capacity.
+  // Returns whether the nodes serve this claim as reserved work while `other` may get only spare capacity.
   [[nodiscard]] bool Outranks(const FetchClaim& other, TimePoint now) const;
 
   std::string ticket;
   GroupIndex group = 0;
-  uint64_t seed = 0;                  // Of the replica that `ticket` covers.
   std::optional<TimePoint> deadline;  // A start or a seek has none.
 };
 
@@ -27,8 +26,10 @@ class UnitFetch {
   UnitFetch(std::shared_ptr<GroupClient> group, std::shared_ptr<const SourceLayout> layout, UnitIndex unit,
             FetchClaim claim, Completion<Buffer> done);
 
-  // Continues under `claim` if that outranks the present one.
+  // Continues under `claim` if that outranks the present one. It must be for the same replica.
   void RaiseClaim(FetchClaim claim);
+
+  [[nodiscard]] const FetchClaim& claim() const { return claim_; }
 
  private:
   static constexpr Duration kTimeout = 25s;

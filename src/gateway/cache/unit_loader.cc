@@ -33,30 +33,29 @@ Task<Buffer> UnitLoader::ReadUnit(Request request) {
   const UnitKey key{request.layout->content_id, request.unit, request.is_for_cdn};
   if (Buffer data = cache_.FindUnit(key, request.use, runtime_.loop.Now()); !data.empty()) co_return data;
   while (true) {
-    bool has_fetched = false;
-    const auto arrival =
-        CallAsync<Buffer>([&](Completion<Buffer> done) { has_fetched = AwaitUnit(key, request, std::move(done)); });
+    const auto arrival = CallAsync<Buffer>([&](Completion<Buffer> done) { AwaitUnit(key, request, std::move(done)); });
     Result<Buffer> data = co_await arrival;
-    // Another reader's fetch may have failed for its ticket.
-    if (data || has_fetched) co_return data;
+    // The error of a fetch under another reader's ticket says nothing about this one.
+    if (!data || !data->empty()) co_return data;
   }
 }
 
-bool UnitLoader::AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done) {
-  const FetchKey fetch_key(key, request.claim.group);
+void UnitLoader::AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done) {
+  const FetchKey fetch_key(key, request.claim.group, request.layout->map.seed);
   auto raise_claim = lifetime_.Bind([this, fetch_key](FetchClaim claim) {
     if (const auto fetch = fetches_.find(fetch_key); fetch != fetches_.end())
       fetch->second.RaiseClaim(std::move(claim));
   });
-  if (!cache_.AwaitUnit(key, {runtime_.loop, request.use, request.claim, std::move(done), std::move(raise_claim)}))
-    return false;
+  if (!cache_.AwaitUnit(fetch_key,
+                        {runtime_.loop, request.use, request.claim, std::move(done), std::move(raise_claim)}))
+    return;
   request.on_fetch();
   fetches_.try_emplace(fetch_key, request.group, request.layout, request.unit, request.claim,
                        [this, fetch_key](const Result<Buffer>& data) {
+                         const std::string ticket = fetches_.at(fetch_key).claim().ticket;
                          fetches_.erase(fetch_key);
-                         cache_.CompleteFetch(fetch_key.first, fetch_key.second, data, runtime_.loop.Now());
+                         cache_.CompleteFetch(fetch_key, ticket, data, runtime_.loop.Now());
                        });
-  return true;
 }
 
 }  // namespace stripecast

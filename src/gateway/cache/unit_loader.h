@@ -31,7 +31,7 @@ class UnitLoader {
 
   // See UnitCache.
   [[nodiscard]] bool HasUnit(const SourceLayout& layout, UnitIndex unit, bool is_for_cdn, GroupIndex group) const {
-    return cache_.HasUnit({layout.content_id, unit, is_for_cdn}, group);
+    return cache_.HasUnit({{layout.content_id, unit, is_for_cdn}, group, layout.map.seed});
   }
   // The caller must check its StreamLease before it passes the unit on. A fetch continues if the task is destroyed.
   Task<Buffer> ReadUnit(Request request);
@@ -42,8 +42,7 @@ class UnitLoader {
     TimePoint use_time;
   };
 
-  // Returns whether it has started a fetch.
-  bool AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done);
+  void AwaitUnit(const UnitKey& key, const Request& request, Completion<Buffer> done);
 
   Runtime runtime_;
   UnitCache& cache_;

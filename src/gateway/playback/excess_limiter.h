@@ -5,40 +5,53 @@
 
 namespace stripecast {
 
-// One playback's share of the gateway's spare capacity. A transfer starts at once, and the playback's next one waits
-// until the link has paid for it, so competing playbacks take turns. Not thread-safe.
+// What one playback may transfer beyond its reservation: its turns at the gateway's spare capacity, and a few seeks
+// without one. Not thread-safe.
 class ExcessLimiter {
  public:
-  // `capacity` must outlive the limiter.
-  ExcessLimiter(GatewayCapacity& capacity, TimePoint now)
+  // One request's wait for spare capacity. Destruction cancels it.
+  class Request {
+   public:
+    Request(ExcessLimiter& limiter, uint64_t byte_count) : limiter_(limiter), byte_count_(byte_count) {}
+
+    // Returns false if the caller must wait for retry_time() or the limiter's `notify`.
+    bool TryAcquire(TimePoint now) {
+      if (!turn_) {
+        retry_time_ = now + limiter_.transfers_.GetDelay(1, now);
+        if (retry_time_ > now) return false;
+        limiter_.transfers_.Consume(1, now);
+        turn_.emplace(limiter_.capacity_.GetSpareQueue(now),
+                      TransferQueue::Transfer{.byte_count = byte_count_, .client_id = limiter_.client_id_},
+                      limiter_.notify_, now);
+      }
+      return turn_->TryAcquire(now);
+    }
+    // Returns whether TryAcquire has been given a position in the queue.
+    [[nodiscard]] bool is_queued() const { return turn_.has_value(); }
+    [[nodiscard]] TimePoint retry_time() const { return turn_ ? turn_->retry_time() : retry_time_; }
+
+   private:
+    ExcessLimiter& limiter_;
+    uint64_t byte_count_;
+    TimePoint retry_time_;
+    std::optional<TransferQueue::Turn> turn_;
+  };
+
+  // `capacity` must outlive the limiter. For `client_id` and `notify`, see TransferQueue.
+  ExcessLimiter(GatewayCapacity& capacity, uint64_t client_id, std::function<void()> notify, TimePoint now)
       : capacity_(capacity),
+        client_id_(client_id),
+        notify_(std::move(notify)),
         reserved_seeks_(kReservedSeeksPerSecond, kReservedSeekBurst, now),
         transfers_(kMaxTransfersPerSecond, kMaxTransferBurst, now) {}
 
-  // Returns false if the caller must wait until next_time().
-  bool TryAcquireTransfer(uint64_t byte_count, TimePoint now) {
-    if (now < next_time_) return false;
-    transfers_.Consume(1, now);
-    next_time_ = now + transfers_.GetDelay(1, now);
-    ChargeTransfer(byte_count, now);
-    return true;
-  }
-  // Accounts for a transfer that has already happened.
-  void ChargeTransfer(uint64_t byte_count, TimePoint now) {
-    next_time_ = std::max(next_time_, capacity_.ChargeSpareCapacity(byte_count, now));
-  }
   // Occasional seeks are part of the reservation. Returns false if the caller must wait until GetNextSeekTime().
-  bool TryAcquireSeek(uint64_t byte_count, TimePoint now) {
-    if (TryAcquireTransfer(byte_count, now)) return true;
+  bool TryAcquireReservedSeek(TimePoint now) {
     if (reserved_seeks_.GetBalance(now) < 1) return false;
     reserved_seeks_.Consume(1, now);
     return true;
   }
-
-  [[nodiscard]] TimePoint next_time() const { return next_time_; }
-  [[nodiscard]] TimePoint GetNextSeekTime(TimePoint now) const {
-    return std::min(next_time_, now + reserved_seeks_.GetDelay(1, now));
-  }
+  [[nodiscard]] TimePoint GetNextSeekTime(TimePoint now) const { return now + reserved_seeks_.GetDelay(1, now); }
 
  private:
   static constexpr double kReservedSeeksPerSecond = 0.2;
@@ -48,9 +61,10 @@ class ExcessLimiter {
   static constexpr double kMaxTransferBurst = 200;
 
   GatewayCapacity& capacity_;
+  uint64_t client_id_;
+  std::function<void()> notify_;
   TokenBucket reserved_seeks_;
   TokenBucket transfers_;
-  TimePoint next_time_;
 };
 
 }  // namespace stripecast

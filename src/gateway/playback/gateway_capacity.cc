@@ -12,9 +12,19 @@ constexpr double kAdmittedPlaybackShare = 0.87;
 constexpr double kTotalShare = 0.9;
 // Remains spare when a limit has fallen below the reservations.
 constexpr double kMinSpareShare = 0.02;
-constexpr Duration kSpareBurstDuration = 100ms;
-// No segment of a burst waits longer, so the link has sent what a larger debt would stand for.
-constexpr Duration kMaxBurstDebt = 2s;
+constexpr Duration kOriginBurstDuration = 100ms;
+// What responses may use of the link's raw rate. Packet headers take 4.5%, and the rest is for the acknowledgements of
+// fetched units and the messages to nodes and head-ends. A saturated link drops packets, and then starves some
+// connections for seconds, whatever their deadlines.
+constexpr double kGoodputShare = 0.93;
+// The measured CPU limit may be too low, so it never slows the responses to less than this multiple of the
+// reservations.
+constexpr double kMinSendRateRatio = 1.25;
+// What a gateway may reserve without a head-end's knowledge. If all do so at once, the survivors of a loss still have
+// room for it, between kNewPlaybackShare and kAdmittedPlaybackShare.
+constexpr double kUnreportedShare = (kAdmittedPlaybackShare - kNewPlaybackShare) / 2;
+// A TransferQueue needs a positive rate, in bit/s.
+constexpr double kMinQueueRate = 1;
 // Shorter than a player's timeout, since an abandoned transfer still takes its turn.
 constexpr Duration kMaxOriginDelay = 8s;
 
@@ -30,9 +40,20 @@ void GatewayCapacity::SetLimits(Limits limits) {
   limits_ = limits;
 }
 
-void GatewayCapacity::SetClusterLimit(std::optional<double> mbit) {
+void GatewayCapacity::SetClusterLimit(std::optional<double> mbit, double reported_mbit) {
   const std::scoped_lock lock(mutex_);
   cluster_limit_mbit_ = mbit;
+  reported_mbit_ = reported_mbit;
+}
+
+void GatewayCapacity::AddPausedRate(double bits_per_second) {
+  const std::scoped_lock lock(mutex_);
+  paused_rate_ += bits_per_second;
+}
+
+void GatewayCapacity::RecordTakeover(double bits_per_second) {
+  const std::scoped_lock lock(mutex_);
+  taken_over_rate_ += bits_per_second;
 }
 
 std::pair<double, std::string_view> GatewayCapacity::FindBottleneck(Claimant claimant) const {
@@ -56,6 +77,7 @@ void GatewayCapacity::UpdateOrigin(double min_share, TimePoint now) {
   origin_.Update(elapsed, 8 * static_cast<double>(std::exchange(origin_byte_count_, 0)) / ToSeconds(elapsed),
                  static_cast<double>(cdn_bitrates_.GetUsage()),
                  1e6 * min_share * kNewPlaybackShare * FindBottleneck(Claimant::kNewPlayback).first);
+  UpdateQueueRates(now);
 }
 
 Result<> GatewayCapacity::CheckReservedRate(uint64_t bits_per_second, Claimant claimant) const {
@@ -79,26 +101,47 @@ Result<> GatewayCapacity::CheckReservedRate(uint64_t bits_per_second, Claimant c
   return {};
 }
 
-Result<Quota::Reservation> GatewayCapacity::ReserveCdnPlayback(uint64_t bits_per_second, Claimant claimant) {
-  const double previous_rate = GetOriginRate();
-  Quota::Reservation bitrate = cdn_bitrates_.TryReserve(bits_per_second, UINT64_MAX);
+Result<> GatewayCapacity::CheckPlayback(uint64_t bits_per_second, proto::Ticket::Delivery delivery,
+                                        Claimant claimant) const {
+  if (delivery != proto::Ticket::CDN) return CheckReservedRate(bits_per_second, claimant);
   // An admitted playback needs its authorizations even if its misses have to wait.
-  if (claimant == Claimant::kAdmittedPlayback) return bitrate;
+  if (claimant == Claimant::kAdmittedPlayback) return {};
   if (!limits_.has_idle_cpu)
     return MakeError(ErrorCode::kResourceExhausted,
                      "the gateway has no CPU time for another CDN playback (resource=gateway_cpu)");
-  const Result<> checked = GetOriginRate() > previous_rate ? CheckReservedRate(bits_per_second, claimant) : Result<>();
-  if (!checked) return ForwardError(checked);
-  return bitrate;
+  const double previous_rate = origin_.GetRate(
+      std::max(static_cast<double>(cdn_bitrates_.GetUsage()) - static_cast<double>(bits_per_second), 0.0));
+  return GetOriginRate() > previous_rate ? CheckReservedRate(bits_per_second, claimant) : Result<>();
+}
+
+void GatewayCapacity::ConfirmNewPlayback(double bits_per_second, proto::Ticket::Delivery delivery, EventLoop& loop,
+                                         Completion<> done) {
+  const auto rate = static_cast<uint64_t>(GetGatewayShare(delivery) * bits_per_second);
+  const auto check_playback = [this, rate, delivery] {
+    const std::scoped_lock lock(mutex_);
+    return CheckPlayback(rate, delivery, Claimant::kNewPlayback);
+  };
+  const auto is_reported = [this] {
+    const std::scoped_lock lock(mutex_);
+    const double reserved_mbit = 1e-6 * (static_cast<double>(bitrates_.GetUsage()) + GetOriginRate());
+    return !cluster_limit_mbit_ ||
+           reserved_mbit <= reported_mbit_ + (kUnreportedShare * FindBottleneck(Claimant::kNewPlayback).first);
+  };
+  const Result<> checked = check_playback();
+  if (!checked || is_reported()) return done(checked);
+  refresh_cluster_limit_([&loop, check_playback, done = std::move(done)]() mutable {
+    loop.Post([check_playback, done = std::move(done)]() mutable { done(check_playback()); });
+  });
 }
 
 Result<Quota::Reservation> GatewayCapacity::ReservePlayback(double bits_per_second, proto::Ticket::Delivery delivery,
                                                             Claimant claimant) {
   const std::scoped_lock lock(mutex_);
   const auto rate = static_cast<uint64_t>(GetGatewayShare(delivery) * bits_per_second);
-  if (delivery == proto::Ticket::CDN) return ReserveCdnPlayback(rate, claimant);
-  Quota::Reservation bitrate = bitrates_.TryReserve(rate, UINT64_MAX);
-  if (const Result<> checked = CheckReservedRate(rate, claimant); !checked) return ForwardError(checked);
+  Quota::Reservation bitrate =
+      (delivery == proto::Ticket::CDN ? cdn_bitrates_ : bitrates_).TryReserve(rate, UINT64_MAX);
+  if (const Result<> checked = CheckPlayback(rate, delivery, claimant); !checked) return ForwardError(checked);
+  if (delivery == proto::Ticket::CDN) return bitrate;
   const double share = claimant == Claimant::kNewPlayback ? kNewPlaybackShare : kAdmittedPlaybackShare;
   Quota::Reservation descriptors = descriptors_.TryReserve(
       delivery == proto::Ticket::DIRECT ? kDescriptorsPerDirectPlayback : kDescriptorsPerPlayback,
@@ -120,48 +163,45 @@ double GatewayCapacity::GetUnreservedRate() const {
   return std::max((kTotalShare * total_rate) - static_cast<double>(bitrates_.GetUsage()), kMinSpareShare * total_rate);
 }
 
-TimePoint GatewayCapacity::ChargeSpareRate(uint64_t byte_count, TimePoint now, TimePoint& end_time) const {
+void GatewayCapacity::UpdateQueueRates(TimePoint now) {
   const double min_rate = kMinSpareShare * 1e6 * std::min(limits_.link_mbit, limits_.peak_cpu_mbit);
-  const double spare_rate = std::max(GetUnreservedRate() - GetOriginRate(), min_rate);
-  const TimePoint start_time = std::max(end_time, now - kSpareBurstDuration);
-  end_time = start_time + FromSeconds(8 * static_cast<double>(byte_count) / spare_rate);
-  return start_time;
+  spare_queue_.SetRate(std::max({GetUnreservedRate() - GetOriginRate(), min_rate, kMinQueueRate}), now);
+  const double reserved_rate = static_cast<double>(bitrates_.GetUsage()) + GetOriginRate();
+  const double cpu_rate = std::max({1e6 * limits_.peak_cpu_mbit, kMinSendRateRatio * reserved_rate, kMinQueueRate});
+  link_queue_.SetRate(std::min(kGoodputShare * 1e6 * limits_.link_mbit, cpu_rate), now);
 }
 
-TimePoint GatewayCapacity::ChargeSpareCapacity(uint64_t byte_count, TimePoint now) {
+TransferQueue& GatewayCapacity::GetSpareQueue(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  ChargeSpareRate(byte_count, now, spare_end_time_);
-  return spare_end_time_;
+  UpdateQueueRates(now);
+  return spare_queue_;
 }
 
-std::optional<TimePoint> GatewayCapacity::TryChargeSpareCapacity(uint64_t byte_count, TimePoint now) {
+TransferQueue& GatewayCapacity::GetLinkQueue(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  if (spare_end_time_ > now) return spare_end_time_;
-  ChargeSpareRate(byte_count, now, spare_end_time_);
-  return std::nullopt;
-}
-
-TimePoint GatewayCapacity::ScheduleBurstTransfer(uint64_t byte_count, TimePoint now) {
-  const std::scoped_lock lock(mutex_);
-  burst_end_time_ = std::min(burst_end_time_, now + kMaxBurstDebt);
-  return ChargeSpareRate(byte_count, now, burst_end_time_);
+  UpdateQueueRates(now);
+  return link_queue_;
 }
 
 std::optional<TimePoint> GatewayCapacity::ScheduleOriginTransfer(uint64_t byte_count, bool is_reserved, TimePoint now) {
   const std::scoped_lock lock(mutex_);
+  UpdateQueueRates(now);
   const double origin_rate = std::min(GetOriginRate(), GetUnreservedRate());
   const bool is_origin_idle = origin_rate > 0 && origin_end_time_ <= now;
   TimePoint start_time = now;
-  if (!is_origin_idle && spare_end_time_ <= now) {
-    ChargeSpareRate(byte_count, now, spare_end_time_);
-  } else if (is_origin_idle || (is_reserved && origin_rate > 0 && origin_end_time_ <= now + kMaxOriginDelay)) {
-    start_time = std::max(origin_end_time_, now - kSpareBurstDuration);
+  if (is_origin_idle || !spare_queue_.TryAcquire(byte_count, now)) {
+    const bool may_wait = is_reserved && origin_rate > 0 && origin_end_time_ <= now + kMaxOriginDelay;
+    if (!is_origin_idle && !may_wait) return std::nullopt;
+    start_time = std::max(origin_end_time_, now - kOriginBurstDuration);
     origin_end_time_ = start_time + FromSeconds(8 * static_cast<double>(byte_count) / origin_rate);
-  } else {
-    return std::nullopt;
   }
   origin_byte_count_ += byte_count;
   return start_time;
+}
+
+void GatewayCapacity::RecordOriginTransfer(uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  origin_byte_count_ += byte_count;
 }
 
 Duration GatewayCapacity::GetRetryDelay() const {
@@ -174,7 +214,8 @@ GatewayCapacity::Status GatewayCapacity::GetStatus() const {
   const double reserved_mbit = 1e-6 * static_cast<double>(bitrates_.GetUsage());
   const auto bottleneck = FindLimitingResource();
   const double origin_mbit = 1e-6 * GetOriginRate();
-  return {kNewPlaybackShare * bottleneck.first, reserved_mbit + origin_mbit, bottleneck.second, origin_mbit};
+  return {kNewPlaybackShare * bottleneck.first, reserved_mbit + origin_mbit, bottleneck.second, origin_mbit,
+          1e-6 * std::max(paused_rate_, 0.0),   1e-6 * taken_over_rate_};
 }
 
 }  // namespace stripecast

@@ -9,6 +9,8 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "gateway/playback/quota.h"
+#include "gateway/playback/transfer_queue.h"
+#include "io/event_loop.h"
 #include "protocol/origin_reservation.h"
 
 namespace stripecast {
@@ -16,7 +18,9 @@ namespace stripecast {
 // Returns the share of its bitrate that a playback may take from a gateway.
 double GetGatewayShare(proto::Ticket::Delivery delivery);
 
-// Divides a gateway's scarcest resource into the reservations of playbacks and spare capacity. Thread-safe.
+// Divides a gateway's scarcest resource into the reservations of playbacks and spare capacity. Those decide what may be
+// fetched, and with the bursts of starts and seeks they can exceed the link for a while. So each response also takes a
+// turn on the link. Thread-safe.
 class GatewayCapacity {
  public:
   // The bitrate that each resource could carry at full use, and the descriptors for the connections of players.
@@ -35,6 +39,8 @@ class GatewayCapacity {
     double reserved_mbit = 0;
     std::string_view limiting_resource;
     double origin_mbit = 0;  // The part of `reserved_mbit` that is the OriginReservation.
+    double paused_mbit = 0;  // See proto::GatewayStatus.
+    double taken_over_mbit = 0;
   };
 
   // A playback that the cluster has already admitted gets more than a new one, so that it can move here.
@@ -46,8 +52,16 @@ class GatewayCapacity {
 
   // Existing reservations stay, even if they no longer fit.
   void SetLimits(Limits limits);
-  // Sets the reserved bitrate beyond which new playbacks would not survive the loss of a gateway.
-  void SetClusterLimit(std::optional<double> mbit);
+  // Sets the reserved bitrate beyond which new playbacks would not survive the loss of a gateway. It is from a
+  // head-end's answer to a status with `reported_mbit`.
+  void SetClusterLimit(std::optional<double> mbit, double reported_mbit);
+  // `refresh` must update the cluster's limit from a new status, and then run its argument. Any thread may call it.
+  void SetClusterLimitRefresher(std::function<void(Callback<>)> refresh) {
+    refresh_cluster_limit_ = std::move(refresh);
+  }
+  // These two change the members of Status.
+  void AddPausedRate(double bits_per_second);
+  void RecordTakeover(double bits_per_second);
 
   // Call about twice a second. For `min_share`, see GatewayOptions::cdn_origin_share.
   void UpdateOrigin(double min_share, TimePoint now);
@@ -55,30 +69,35 @@ class GatewayCapacity {
   // Fails with kResourceExhausted.
   Result<Quota::Reservation> ReservePlayback(double bits_per_second, proto::Ticket::Delivery delivery,
                                              Claimant claimant);
+  // Checks the limits of a new playback for one that has its reservation. Other gateways admit playbacks at the same
+  // time, so it first asks a head-end if this one has reserved much since its last status. `done` runs on `loop`,
+  // possibly inside the call.
+  void ConfirmNewPlayback(double bits_per_second, proto::Ticket::Delivery delivery, EventLoop& loop, Completion<> done);
+
   // Returns when the response to a CDN's cache miss may start, or nothing if the caller must ask again later. Without
-  // `is_reserved`, it may use only spare capacity.
+  // `is_reserved`, it may use only capacity that is idle.
   std::optional<TimePoint> ScheduleOriginTransfer(uint64_t byte_count, bool is_reserved, TimePoint now);
-  // Charges a transfer to the spare capacity. Returns the time at which it and all earlier ones are paid for.
-  TimePoint ChargeSpareCapacity(uint64_t byte_count, TimePoint now);
-  // Likewise if all earlier ones are paid for, and then returns nullopt. Otherwise it returns the time to try again.
-  std::optional<TimePoint> TryChargeSpareCapacity(uint64_t byte_count, TimePoint now);
-  // Returns when a segment that follows a start or a seek would get its turn, if only such segments used the spare
-  // capacity.
-  TimePoint ScheduleBurstTransfer(uint64_t byte_count, TimePoint now);
+  // Counts a cache miss that has taken a turn in the spare queue instead.
+  void RecordOriginTransfer(uint64_t byte_count);
+  // Every transfer that no reservation covers takes a turn here.
+  TransferQueue& GetSpareQueue(TimePoint now);
+  // Every response is charged here. Files take turns, and other responses go at once.
+  TransferQueue& GetLinkQueue(TimePoint now);
 
   [[nodiscard]] Status GetStatus() const;
   [[nodiscard]] Duration GetRetryDelay() const;
 
  private:
   // All of these require the lock.
-  Result<Quota::Reservation> ReserveCdnPlayback(uint64_t bits_per_second, Claimant claimant);
+  // Fails unless a playback fits whose `bits_per_second` are already reserved.
+  [[nodiscard]] Result<> CheckPlayback(uint64_t bits_per_second, proto::Ticket::Delivery delivery,
+                                       Claimant claimant) const;
   // Fails unless all reservations fit, with the `bits_per_second` that they already include.
   [[nodiscard]] Result<> CheckReservedRate(uint64_t bits_per_second, Claimant claimant) const;
   [[nodiscard]] double GetOriginRate() const { return origin_.GetRate(static_cast<double>(cdn_bitrates_.GetUsage())); }
   // Returns what the link and the CPU can send beyond the playbacks' own reservations.
   [[nodiscard]] double GetUnreservedRate() const;
-  // Adds a transfer at the spare rate to `end_time`, and returns its start.
-  TimePoint ChargeSpareRate(uint64_t byte_count, TimePoint now, TimePoint& end_time) const;
+  void UpdateQueueRates(TimePoint now);
   // Returns the scarcest of the link, the CPU and the memory.
   [[nodiscard]] std::pair<double, std::string_view> FindBottleneck(Claimant claimant) const;
   // Also considers the bitrate at which playbacks like the present ones would have all descriptors.
@@ -88,11 +107,15 @@ class GatewayCapacity {
   Quota bitrates_;
   Quota cdn_bitrates_;
   Quota descriptors_;
+  TransferQueue spare_queue_;
+  TransferQueue link_queue_;
+  std::function<void(Callback<>)> refresh_cluster_limit_;
   mutable std::mutex mutex_;  // Guards the remaining members.
   Limits limits_;
   std::optional<double> cluster_limit_mbit_;
-  TimePoint spare_end_time_;
-  TimePoint burst_end_time_;
+  double reported_mbit_ = 0;
+  double paused_rate_ = 0;
+  double taken_over_rate_ = 0;
   OriginReservation origin_;
   TimePoint origin_end_time_;  // When `origin_` will have paid for the transfers so far.
   TimePoint origin_update_time_;

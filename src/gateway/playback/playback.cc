@@ -8,6 +8,7 @@
 namespace stripecast {
 namespace {
 
+using enum GatewayCapacity::Claimant;
 using enum StreamAccess::Restart;
 
 constexpr Duration kUnusedTimeout = 30s;
@@ -27,6 +28,8 @@ constexpr Duration kAssumedCdnBuffer = 2min;
 // connection. For this long after a stop, a download therefore waits instead of admitting the stream again.
 constexpr Duration kStopSettleDelay = 1s;
 constexpr size_t kMaxRequestCount = 64;
+// Stands for a manifest or a segment map that is written only after its turn on the link.
+constexpr int64_t kAssumedManifestLength = 64 << 10;
 
 }  // namespace
 
@@ -39,8 +42,10 @@ Playback::Playback(const PlaybackContext& context, proto::PlaybackClaims claims,
       url_quota_(url_quota),
       max_playbacks_per_url_(max_playbacks_per_url),
       waiter_(loop_),
-      access_(context, claims_, waiter_, [this] { return positions_.GetPosition(); }),
-      reader_(context, access_, waiter_, delivery_),
+      access_(
+          context, claims_, waiter_, [this] { return positions_.GetPosition(); },
+          std::bind_front(&Playback::CheckRestart, this), max_playbacks_per_url),
+      reader_(context, access_, waiter_, claims_.stream_id(), delivery_),
       positions_(loop_, claims_.resume_epoch(), access_, waiter_),
       use_time_(loop_.Now()) {}
 
@@ -66,8 +71,7 @@ void Playback::Start(const StreamGrant& grant, GatewayReservation reservation, A
 }
 
 void Playback::OpenMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> done) {
-  RunRequest(std::move(is_aborted), std::move(done),
-             [this](RequestScope scope) { return Open(std::move(scope), {kOnce}); });
+  RunRequest(std::move(is_aborted), std::move(done), std::bind_front(&Playback::RunOpen, this));
 }
 
 void Playback::AuthorizeEdge(Duration lifetime, AbortFlag is_aborted, Completion<PlaybackMedia*> done) {
@@ -82,8 +86,16 @@ void Playback::InspectMedia(AbortFlag is_aborted, Completion<PlaybackMedia*> don
 
 void Playback::ReadFile(std::string path, const proto::PlaybackClaims& token, std::optional<Cmcd> cmcd,
                         AbortFlag is_aborted, Completion<File> done) {
-  RunRequest(std::move(is_aborted), std::move(done),
-             [&](RequestScope scope) { return RunRead(std::move(scope), std::move(path), token, cmcd); });
+  RunRequest(std::move(is_aborted), std::move(done), [&](RequestScope scope) {
+    return RunRead(std::move(scope), std::move(path), token, cmcd, /*is_head=*/false);
+  });
+}
+
+void Playback::InspectFile(std::string path, const proto::PlaybackClaims& token, AbortFlag is_aborted,
+                           Completion<File> done) {
+  RunRequest(std::move(is_aborted), std::move(done), [&](RequestScope scope) {
+    return RunRead(std::move(scope), std::move(path), token, std::nullopt, /*is_head=*/true);
+  });
 }
 
 void Playback::ReportPosition(const PlayerReport& report, Completion<> done) {
@@ -139,6 +151,17 @@ Task<PlaybackMedia*> Playback::RunStart(RequestScope scope) {
   }
 }
 
+Task<PlaybackMedia*> Playback::RunOpen(RequestScope scope) {
+  TransferQueue& link = context_.capacity.GetLinkQueue(loop_.Now());
+  const TransferQueue::Transfer transfer{.byte_count = kAssumedManifestLength, .client_id = claims_.link().link_id()};
+  const Result<> has_turn = co_await waiter_.AwaitTurn(scope, "the gateway's link is busy", link, transfer);
+  if (!has_turn) co_return ForwardError(has_turn);
+  const StreamAccess::Need need{kOnce};
+  const Result<PlaybackMedia*> media = co_await Open(std::move(scope), need);
+  link.Charge(-kAssumedManifestLength, loop_.Now());  // The response is charged with its own length.
+  co_return media;
+}
+
 Task<PlaybackMedia*> Playback::RunAuthorization(RequestScope scope, Duration lifetime) {
   const StreamAccess::Need need{kWithRetry};
   const Result<PlaybackMedia*> media = co_await Open(std::move(scope), need);
@@ -152,9 +175,11 @@ Task<PlaybackMedia*> Playback::RunAuthorization(RequestScope scope, Duration lif
 }
 
 Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token,
-                                       std::optional<Cmcd> cmcd) {
-  StreamAccess::Need need{kWithRetry};
-  for (Result<PlaybackMedia*> opened = co_await Open(scope, need);;
+                                       std::optional<Cmcd> cmcd, bool is_head) {
+  StreamAccess::Need need{is_head ? kNever : kWithRetry};
+  const Task<PlaybackMedia*> first_open =
+      is_head ? AcquireMedia(scope, &StreamAccess::Authorize, need) : Open(scope, need);
+  for (Result<PlaybackMedia*> opened = co_await first_open;;
        opened = co_await AcquireMedia(scope, &StreamAccess::Authorize, need)) {
     if (!opened) co_return ForwardError(opened);
     const MediaHandle media = access_.media();
@@ -163,13 +188,20 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     Result<FilePlan> plan = media->files.PlanFile(path, token);
     if (!plan) co_return ForwardError(plan);
     File file{plan->content_type, std::move(plan->body), std::nullopt, plan->is_immutable};
-    if (!plan->units) co_return file;
+    if (!plan->units && is_head) co_return file;
+    if (!plan->units) {
+      Result<> permitted = co_await AwaitLinkTurn(scope, *plan, file);
+      need.restart = kNever;
+      if (permitted) permitted = co_await access_.Authorize(scope, need);
+      if (!permitted) co_return ForwardError(permitted);
+      co_return file;
+    }
 
     const bool is_cdn = delivery_ == proto::Ticket::CDN;
     if (is_cdn && plan->rendition != nullptr && !plan->is_immutable)
       co_return MakeError(ErrorCode::kNotFound, "the playback is for a CDN; use the URLs that its manifests list");
     // A CDN's cache misses say nothing about its player's progress.
-    const bool shows_progress = plan->is_video && !is_cdn;
+    const bool shows_progress = plan->is_video && !is_cdn && !is_head;
     if (shows_progress) RecordVideoRequest(scope, *plan, cmcd);
     Result<BufferList> units = co_await reader_.ReadUnits(scope, *media, *plan, GetBitrate());
     need.restart = kNever;
@@ -182,6 +214,11 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     }
     if (units) units = media->files.AssembleFile(*plan, std::move(*units));
     if (!units) co_return ForwardError(units);
+    file.body = std::move(*units);
+    if (!is_head) {
+      const Result<> has_turn = co_await AwaitLinkTurn(scope, *plan, file);
+      if (!has_turn) co_return ForwardError(has_turn);
+    }
     // The stream may have been revoked meanwhile, and a cache hit has asked no node.
     const Result<> authorized = co_await access_.Authorize(scope, need);
     if (!authorized) co_return ForwardError(authorized);
@@ -195,7 +232,6 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
       positions_.StoreDownload(is_last ? proto::ViewingSample::LAST_SEGMENT : proto::ViewingSample::SEGMENT, end_time,
                                end_time - start_time);
     }
-    file.body = std::move(*units);
     if (plan->rendition != nullptr ||
         plan->is_preview) {  // Within a title version, the bytes of a track and a unit never change.
       const std::string name = fmt::format("{}/{}/{}/{}-{}", claims_.title_id(), claims_.title_version(),
@@ -204,6 +240,29 @@ Task<Playback::File> Playback::RunRead(RequestScope scope, std::string path, pro
     }
     co_return file;
   }
+}
+
+Task<> Playback::AwaitLinkTurn(const RequestScope& scope, const FilePlan& plan, File& file) {
+  const TimePoint now = loop_.Now();
+  for (const Buffer& part : file.body) file.charged_byte_count += part.size();
+  // No reservation covers the size of a playlist or of cues, so those have no deadline.
+  TransferQueue::Transfer transfer{.byte_count = file.charged_byte_count, .client_id = claims_.link().link_id()};
+  PlayoutClock& clock = plan.is_video ? video_clock_ : audio_clock_;
+  std::optional<Duration> duration;
+  if (plan.units && (plan.is_preview || delivery_ == proto::Ticket::DOWNLOAD)) {
+    transfer.deadline = now + PlayoutClock::kMaxSlack;
+  } else if (plan.units && plan.rendition != nullptr) {
+    const Duration start_time = plan.rendition->timeline.GetStartTime(plan.first_unit);
+    duration = plan.rendition->timeline.GetEndTime(plan.units->last) - start_time;
+    transfer.deadline = clock.ScheduleSegment(start_time, start_time + *duration, now);
+    // The gateway sees only some of these players' requests. A loader asks it only as a last resort.
+    if (delivery_ == proto::Ticket::CDN) transfer.deadline = now + PlayoutClock::kStartSlack;
+    if (delivery_ == proto::Ticket::DIRECT) transfer.deadline = now;
+  }
+  const Result<> has_turn =
+      co_await waiter_.AwaitTurn(scope, "the gateway's link is busy", context_.capacity.GetLinkQueue(now), transfer);
+  if (has_turn && duration) clock.RecordSend(*duration, loop_.Now());
+  co_return has_turn;
 }
 
 Task<> Playback::RunReport(RequestScope scope, PlayerReport report) {
@@ -232,7 +291,7 @@ Task<> Playback::RunReport(RequestScope scope, PlayerReport report) {
       if (previous_state != latest.state) use_time_ = loop_.Now();
       RecordRequest();
     }
-    const StreamAccess::Need need{is_stop ? kForStop : kOnce, latest.sequence};
+    const StreamAccess::Need need{is_stop ? kForStop : kOnce, latest.sequence, /*is_for_report=*/true};
     Result<PlaybackMedia*> media = co_await AcquireMedia(scope, &StreamAccess::Authorize, need);
     if (media && !was_open && is_first_attempt && positions_.IsOutdated(latest)) media = make_outdated_error();
     if (!media && (!was_open || media.error().code == ErrorCode::kPermissionDenied)) ReleaseGateway();
@@ -256,11 +315,31 @@ Result<> Playback::ReserveUrl() {
 
 Result<> Playback::ReserveCapacity() {
   if (reservation_.capacity) return {};
-  auto capacity =
-      context_.capacity.ReservePlayback(GetBitrate(), delivery_, GatewayCapacity::Claimant::kAdmittedPlayback);
+  auto capacity = context_.capacity.ReservePlayback(GetBitrate(), delivery_, claimant_);
   if (!capacity) return ForwardError(capacity);
   reservation_.capacity = std::move(*capacity);
+  is_takeover_pending_ = std::exchange(claimant_, kAdmittedPlayback) == kAdmittedPlayback;
   return {};
+}
+
+void Playback::CheckRestart(StreamAccess::Need need, Completion<> done) {
+  const std::shared_ptr<StreamLease>& lease = access_.lease();
+  const bool has_ended = lease && lease->refusal() && lease->refusal()->code == ErrorCode::kStaleTicket;
+  const Result<> reserved = ReserveCapacity();
+  if (has_ended) is_takeover_pending_ = false;
+  auto finish = lifetime_.Bind([this, need, has_ended, done = std::move(done)](const Result<>& checked) mutable {
+    if (!checked && need.is_for_report && has_ended) {
+      reservation_.capacity.reset();
+      claimant_ = kNewPlayback;
+    }
+    done(need.is_for_report ? Result<>() : checked);
+  });
+  reserved ? context_.capacity.ConfirmNewPlayback(GetBitrate(), delivery_, loop_, std::move(finish)) : finish(reserved);
+}
+
+double Playback::GetPausedRate() const {
+  const bool may_be_silent = reservation_.capacity && GetExpiryTime() > loop_.Now() + (2 * kPlayerTimeout);
+  return may_be_silent && delivery_ != proto::Ticket::CDN ? GetGatewayShare(delivery_) * GetBitrate() : 0;
 }
 
 void Playback::ReserveFullRate() {
@@ -359,7 +438,12 @@ bool Playback::Update() {
   const bool has_ended = !lease || (lease->refusal() && !lease->CheckValidity());
   if (is_idle && (has_expired || has_ended || lease->is_served_elsewhere())) ReleaseGateway();
   if (lease && has_reservation()) {
+    // CDN playbacks share one reservation, which follows their misses.
+    if (reservation_.capacity && lease->CheckValidity() && std::exchange(is_takeover_pending_, false) &&
+        delivery_ != proto::Ticket::CDN)
+      context_.capacity.RecordTakeover(GetGatewayShare(delivery_) * GetBitrate());
     RenewHold();
+    positions_.RepeatDroppedEstimate();
     access_.RefreshTicket();
     if (loop_.Now() >= download_end_time_) StoreDownloadState(/*has_finished=*/true);
   }

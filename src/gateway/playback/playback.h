@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/playback/player_experience.h"
+#include "gateway/playback/playout_clock.h"
 #include "gateway/playback/position_writer.h"
 #include "gateway/playback/prefetch_detector.h"
 #include "gateway/playback/segment_reader.h"
@@ -25,6 +26,7 @@ class Playback {
     BufferList body;
     std::optional<uint64_t> entity_tag;  // Of a media segment; the same at every gateway.
     bool is_immutable = false;           // See FilePlan.
+    uint64_t charged_byte_count = 0;     // In GatewayCapacity::GetLinkQueue.
   };
 
   // `context` and `url_quota` must outlive the playback.
@@ -57,12 +59,17 @@ class Playback {
   // `path` is relative to the playback's URL, and `token` has that URL's claims.
   void ReadFile(std::string path, const proto::PlaybackClaims& token, std::optional<Cmcd> cmcd, AbortFlag is_aborted,
                 Completion<File> done);
+  // ReadFile for a HEAD request: it restarts nothing, and does not count as use of the playback.
+  void InspectFile(std::string path, const proto::PlaybackClaims& token, AbortFlag is_aborted, Completion<File> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk. A report that
   // arrives after a later one stands for that one, or fails with kAlreadyExists if it would open the playback.
   void ReportPosition(const PlayerReport& report, Completion<> done);
 
   // Makes a direct playback reserve its whole rate at this gateway, unless that lacks the capacity.
   void ReserveFullRate();
+
+  // Returns what the playback has reserved at this gateway if its player may be silent for minutes, and otherwise 0.
+  [[nodiscard]] double GetPausedRate() const;
 
   // Call about once a second. Returns false once the playback may be destroyed.
   bool Update();
@@ -75,8 +82,12 @@ class Playback {
   template <typename T>
   void RunRequest(AbortFlag is_aborted, Completion<T> done, auto make_task);
   Task<PlaybackMedia*> RunStart(RequestScope scope);
+  Task<PlaybackMedia*> RunOpen(RequestScope scope);
   Task<PlaybackMedia*> RunAuthorization(RequestScope scope, Duration lifetime);
-  Task<File> RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token, std::optional<Cmcd> cmcd);
+  Task<File> RunRead(RequestScope scope, std::string path, proto::PlaybackClaims token, std::optional<Cmcd> cmcd,
+                     bool is_head);
+  // Waits until the gateway's link can carry `file`. The stream may have been revoked by then.
+  Task<> AwaitLinkTurn(const RequestScope& scope, const FilePlan& plan, File& file);
   Task<> RunReport(RequestScope scope, PlayerReport report);
   // Succeeds while `acquire`, which is StreamAccess::Authorize or Identify, holds.
   Task<PlaybackMedia*> AcquireMedia(RequestScope scope, decltype(&StreamAccess::Authorize) acquire,
@@ -86,6 +97,9 @@ class Playback {
 
   Result<> ReserveUrl();
   Result<> ReserveCapacity();
+  // A stream whose reservation has ended is admitted under the limits of a new one. A report transfers no media, so for
+  // that the limits apply only to the next download.
+  void CheckRestart(StreamAccess::Need need, Completion<> done);
   void RecordRequest();
   void RecordVideoRequest(const RequestScope& scope, const FilePlan& plan, const std::optional<Cmcd>& cmcd);
   void RecordSegment(Duration start_time, Duration end_time);
@@ -105,11 +119,14 @@ class Playback {
   Quota& url_quota_;
   uint32_t max_playbacks_per_url_;
   GatewayReservation reservation_;  // It may lack `capacity` while the playback has served only reports.
+  GatewayCapacity::Claimant claimant_ = GatewayCapacity::Claimant::kAdmittedPlayback;  // For `reservation_`.
   RequestWaiter waiter_;
   StreamAccess access_;
   SegmentReader reader_;
   PositionWriter positions_;
   PrefetchDetector prefetch_detector_;
+  PlayoutClock video_clock_;
+  PlayoutClock audio_clock_;
   std::optional<PlayerExperience> experience_;  // From the first reservation on.
   TimePoint use_time_;
   TimePoint hold_end_time_;
@@ -118,7 +135,9 @@ class Playback {
   // Without another authorization by then, a player behind a CDN has stopped downloading.
   TimePoint download_end_time_ = TimePoint::max();
   bool is_unused_ = false;
+  bool is_takeover_pending_ = false;  // The reservation may have come from another gateway, and is not counted yet.
   TaskGroup requests_;
+  Lifetime lifetime_;
 };
 
 }  // namespace stripecast

@@ -76,7 +76,10 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
   if (start->claims.stream_id() != 0) return LookUpStream(start);
   Playback* unused = start->is_url_checked ? FindReusablePlayback(*start) : nullptr;
   if (unused != nullptr && unused->claims().title_version() == start->title.version()) {
-    return unused->OpenMedia(start->options.is_aborted, [start, unused](const Result<PlaybackMedia*>& media) {
+    return unused->OpenMedia(start->options.is_aborted, [this, start, unused](const Result<PlaybackMedia*>& media) {
+      // A revocation of that stream does not cover the link, which the admission checks again.
+      if (!media && media.error().code == ErrorCode::kPermissionDenied)
+        return RequestAdmission(start, Claimant::kNewPlayback);
       media ? start->done(StartedPlayback{unused->claims(), (*media)->files})
             : start->done(MakeRetryable(ForwardError(media)));
     });
@@ -84,11 +87,11 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
   RequestAdmission(start, Claimant::kNewPlayback);
 }
 
-void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
+void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start, bool is_new) {
   const StreamId id{start->claims.stream_id()};
   StreamApi(table_.headend())
       .LookUpForResume(
-          id, start->options.allows_stale_position, [this, start, id](const Result<proto::StreamInfo>& stream) {
+          id, start->options.allows_stale_position, [this, start, id, is_new](const Result<proto::StreamInfo>& stream) {
             if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
             if (start->title_error) {
               const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
@@ -111,9 +114,13 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
               return RequestAdmission(start, Claimant::kNewPlayback);
             }
             start->viewer_epoch = stream->viewer_epoch();
-            table_.ReleaseStream(id);
-            RequestAdmission(start,
-                             stream->state() == "stopped" ? Claimant::kNewPlayback : Claimant::kAdmittedPlayback);
+            const Claimant claimant =
+                is_new || stream->state() == "stopped" ? Claimant::kNewPlayback : Claimant::kAdmittedPlayback;
+            // Another link may have started the stream, on another event loop.
+            release_elsewhere_(id, lifetime_.Bind([this, start, id, claimant] {
+              table_.ReleaseStream(id);
+              RequestAdmission(start, claimant);
+            }));
           });
 }
 
@@ -158,6 +165,20 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
   start->claimant = claimant;
+  if (start->title_error || claimant != Claimant::kNewPlayback || std::exchange(start->is_confirmed, true))
+    return SendAdmission(start, *rendition);
+  table_.capacity().ConfirmNewPlayback(static_cast<double>(start->claims.reserved_bits_per_second()), delivery, loop_,
+                                       lifetime_.Bind([this, start, rendition = *rendition](const Result<>& confirmed) {
+                                         // Under the new limit, the second attempt gets a lower rendition or the
+                                         // refusal.
+                                         confirmed ? SendAdmission(start, rendition)
+                                                   : RequestAdmission(start, Claimant::kNewPlayback);
+                                       }));
+}
+
+void PlaybackStarter::SendAdmission(const std::shared_ptr<Start>& start, RenditionIndex rendition) {
+  const bool has_all_renditions = std::popcount(start->claims.renditions()) == start->title.renditions_size();
+  start->adaptivity.max_rendition = start->title_error || has_all_renditions ? std::nullopt : std::optional(rendition);
   start->adaptivity.is_direct = start->options.is_direct;
   start->adaptivity.allows_stale_position = start->options.allows_stale_position;
   const proto::PlaybackClaims& claims = start->claims;
@@ -168,9 +189,9 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
                                     table_.max_playbacks_per_url(), is_aborted, open_playback);
   }
-  const Duration duration(start->title.renditions(static_cast<int>(*rendition)).duration_us());
+  const Duration duration(start->title.renditions(static_cast<int>(rendition)).duration_us());
   api.AdmitStream({.title = claims.link().title(),
-                   .rendition = *rendition,
+                   .rendition = rendition,
                    .title_version = start->title.version(),
                    .start_time = std::min(start->start_time, duration),
                    .account = claims.link().account(),
@@ -182,6 +203,7 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, Clai
                    .link_signed_unix_ms = GetSigningTime(claims.link()),
                    .end_unix_s = claims.link().end_unix_s(),
                    .max_height = claims.link().max_height(),
+                   .has_start_position = !start->options.is_for_manifest,
                    .is_aborted = is_aborted},
                   open_playback);
 }
@@ -215,6 +237,15 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   const bool is_downgraded = start->options.is_direct && ticket->delivery() != proto::Ticket::DIRECT;
   const Retryable<RenditionIndex> rendition = ReserveLadder(
       *start, std::move(ladder), ticket->delivery(), is_downgraded ? start->claimant : Claimant::kAdmittedPlayback);
+  if (!rendition && is_downgraded && !start->title_error) {
+    // The rendition was chosen for a loader's share of the gateway, and a lower one may fit.
+    start->options.is_direct = false;
+    if (start->claims.stream_id() != 0) return LookUpStream(start, start->claimant == Claimant::kNewPlayback);
+    // Nobody knows the stream yet, and its reservation would otherwise last until it expires.
+    return StreamApi(table_.headend()).RevokeStream(StreamId{ticket->stream_id()}, [this, start](const Result<>&) {
+      RequestAdmission(start, Claimant::kNewPlayback);
+    });
+  }
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
   proto::PlaybackClaims& claims = start->claims;
@@ -244,7 +275,8 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
                    // Head-ends cannot tell that a title is MPEG-TS.
                    if (start->options.is_direct && !files.presentation().AllowsDirectDelivery()) {
                      start->options.is_direct = false;
-                     return LookUpStream(start);
+                     start->is_confirmed = false;
+                     return LookUpStream(start, start->claimant == Claimant::kNewPlayback);
                    }
                    if (!has_tracks && LearnAudioNeeds(*start, files, has_all_renditions))
                      return LookUpStream(start);  // The resume replaces the reservation.

@@ -32,8 +32,14 @@ class PlaybackStarter {
   // The result is valid until the end of the call.
   using StartCallback = Callback<Retryable<StartedPlayback>>;
 
+  // Calls PlaybackTable::ReleaseStream for the gateway's other tables, and then runs the callback on the caller's loop.
+  using StreamReleaser = std::function<void(StreamId, Callback<>)>;
+
   // `table` must outlive the starter.
-  PlaybackStarter(EventLoop& loop, PlaybackTable& table) : loop_(loop), table_(table) {}
+  PlaybackStarter(
+      EventLoop& loop, PlaybackTable& table,
+      StreamReleaser release_elsewhere = [](StreamId, Callback<> done) { done(); })
+      : loop_(loop), table_(table), release_elsewhere_(std::move(release_elsewhere)) {}
 
   // Admits a playback of the title of `link`, or resumes `resumed_stream` if that is not zero, which ends the stream's
   // earlier playbacks. That fails with kNotFound unless the stream is of the link's account and title.
@@ -50,6 +56,7 @@ class PlaybackStarter {
     Adaptivity adaptivity;
     GatewayReservation reservation;
     Claimant claimant = Claimant::kNewPlayback;
+    bool is_confirmed = false;  // See GatewayCapacity::ConfirmNewPlayback.
     StartOptions options;
     uint64_t viewer_epoch = 0;  // Of a resumed stream.
     Duration start_time{};      // Of a new stream.
@@ -67,8 +74,10 @@ class PlaybackStarter {
   void SetTitle(Start& start, const proto::TitleInfo& title) const;
   Playback* FindReusablePlayback(const Start& start);
   void FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result);
-  void LookUpStream(const std::shared_ptr<Start>& start);
+  // With `is_new`, the stream is one that this start has admitted, which gives it no claim to more capacity.
+  void LookUpStream(const std::shared_ptr<Start>& start, bool is_new = false);
   void RequestAdmission(const std::shared_ptr<Start>& start, Claimant claimant);
+  void SendAdmission(const std::shared_ptr<Start>& start, RenditionIndex rendition);
   // Admits the title's current version if it is not the one that was looked up, and otherwise fails with `error`.
   void RestartIfReplaced(const std::shared_ptr<Start>& start, const ApiError& error);
   void OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission);
@@ -77,8 +86,10 @@ class PlaybackStarter {
 
   EventLoop& loop_;
   PlaybackTable& table_;
+  StreamReleaser release_elsewhere_;
   // Of the titles whose audio tracks have been compared. Others first reserve their lowest rendition too.
   std::map<TitleVersion, Adaptivity> adaptivities_;
+  Lifetime lifetime_;
 };
 
 }  // namespace stripecast

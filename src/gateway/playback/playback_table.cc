@@ -64,12 +64,16 @@ void PlaybackTable::ReleaseStream(StreamId id) {
 
 void PlaybackTable::UpdatePlaybacks() {
   size_t open_count = 0;
+  double paused_rate = 0;
   for (auto entry = playbacks_.begin(); entry != playbacks_.end();) {
     const bool is_kept = entry->second.Update();
     if (entry->second.has_reservation()) ++open_count;
+    paused_rate += entry->second.GetPausedRate();
     if (!is_kept) keys_by_link_id_.erase({entry->second.claims().link().link_id(), entry->first});
     entry = is_kept ? std::next(entry) : playbacks_.erase(entry);
   }
+  context_.capacity.AddPausedRate(paused_rate - paused_rate_);
+  paused_rate_ = paused_rate;
   media_.RemoveIdleMedia();
   units_.CloseIdleGroups();
   playback_count_.SetValue(open_count);

@@ -28,6 +28,7 @@ class PlaybackTable {
   void ReleaseStream(StreamId id);
 
   [[nodiscard]] HeadendClient& headend() { return *headend_; }
+  [[nodiscard]] GatewayCapacity& capacity() { return context_.capacity; }
   [[nodiscard]] uint32_t max_playbacks_per_url() const { return max_playbacks_per_url_; }
   [[nodiscard]] Duration GetRetryDelay() const { return context_.capacity.GetRetryDelay(); }
 
@@ -49,6 +50,7 @@ class PlaybackTable {
   uint32_t max_playbacks_per_url_;
   GaugeShare playback_count_;
   GaugeShare connection_count_;
+  double paused_rate_ = 0;  // This table's share of GatewayCapacity::Status::paused_mbit.
   Quota url_quota_;
   UnitLoader units_;
   MediaCache media_;

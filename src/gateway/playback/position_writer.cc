@@ -99,7 +99,7 @@ Task<bool> PositionWriter::StoreUse(RequestScope scope) {
 void PositionWriter::StoreDownloadState(bool has_finished) {
   if (GetPlayerState() || std::exchange(has_finished_download_, has_finished) == has_finished) return;
   proto::PlayerPosition position;
-  position.set_download_sequence(loop_.GetWallTime().time_since_epoch() / 1us);
+  position.set_download_sequence(AllocateDownloadSequence(loop_.Now()));
   position.set_has_finished_download(has_finished);
   access_.lease()->SendPosition(std::move(position), /*is_durable=*/false);
 }
@@ -111,15 +111,35 @@ void PositionWriter::StoreEstimate(Duration presentation_time, TimePoint time, c
       rendition.timeline.FindUnit(rendition.ConvertToMediaTime(std::max<Duration>(presentation_time, 0s)));
   const std::optional<UnitIndex> previous_unit = std::exchange(estimated_unit_, unit);
   if (previous_unit == unit) return;
-  proto::PlayerPosition position;
-  position.set_playback_epoch(std::max(playback_epoch_, access_.lease()->stored_version().epoch));
-  position.set_position_us(rendition.timeline.GetStartTime(unit).count());
-  position.set_has_estimate(true);
-  position.set_download_sequence((loop_.GetWallTime() - (loop_.Now() - time)).time_since_epoch() / 1us);
-  position.set_has_finished_download(has_finished_download_.value_or(false));
+  estimate_.emplace().set_position_us(rendition.timeline.GetStartTime(unit).count());
+  estimate_->set_has_estimate(true);
   // Only a lost step back could leave a position that is too late.
-  access_.lease()->SendPosition(std::move(position), /*is_durable=*/!previous_unit || unit < *previous_unit,
-                                /*spare_time=*/kSyncDelay);
+  SendEstimate(/*is_durable=*/!previous_unit || unit < *previous_unit);
+}
+
+void PositionWriter::RepeatDroppedEstimate() {
+  const StreamLease& lease = *access_.lease();
+  if (!estimate_ || GetPlayerState() || lease.is_served_elsewhere()) return;
+  const PositionVersion stored = lease.stored_version();
+  if (stored.epoch >= estimate_->playback_epoch() && stored.sequence > estimate_->download_sequence())
+    SendEstimate(/*is_durable=*/true);
+}
+
+void PositionWriter::SendEstimate(bool is_durable) {
+  estimate_->set_playback_epoch(std::max(playback_epoch_, access_.lease()->stored_version().epoch));
+  estimate_->set_download_sequence(AllocateDownloadSequence(estimate_time_));
+  estimate_->set_has_finished_download(has_finished_download_.value_or(false));
+  access_.lease()->SendPosition(*estimate_, is_durable, /*spare_time=*/kSyncDelay);
+}
+
+uint64_t PositionWriter::AllocateDownloadSequence(TimePoint time) {
+  const StreamLease& lease = *access_.lease();
+  // The wall clock only orders the requests at two gateways that have not yet seen each other's.
+  const auto wall_time_us =
+      static_cast<uint64_t>((loop_.GetWallTime() - (loop_.Now() - time)).time_since_epoch() / 1us);
+  download_sequence_ = std::max(
+      {download_sequence_ + 1, lease.stored_version().sequence + 1, lease.min_download_sequence(), wall_time_us});
+  return download_sequence_;
 }
 
 void PositionWriter::StoreDownload(proto::ViewingSample::Kind kind, Duration end_time, Duration duration) {

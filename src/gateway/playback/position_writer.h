@@ -9,7 +9,8 @@ namespace stripecast {
 //
 // A report's PositionVersion orders it among those that other gateways store. A numbered report's follows from its
 // number. Any other report is the latest for as long as its connection is open, so it gets a generation above all that
-// a read quorum has, and is sent again if a node shows a higher one. Not thread-safe.
+// a read quorum has, and is sent again if a node shows a higher one. The same holds for the sequence of an estimate, as
+// long as this gateway has the player's latest request. Not thread-safe.
 class PositionWriter {
  public:
   // The referents must outlive the writer.
@@ -35,6 +36,8 @@ class PositionWriter {
   void StoreDownloadState(bool has_finished);
   // Stores a lower bound of the position that a player without reports had at `time`.
   void StoreEstimate(Duration presentation_time, TimePoint time, const Rendition& rendition);
+  // Sends the latest estimate again if the nodes have dropped it for one that another gateway has stored earlier.
+  void RepeatDroppedEstimate();
   // Lets the nodes estimate the viewing of a player without reports. The arguments are those of a ViewingSample.
   void StoreDownload(proto::ViewingSample::Kind kind, Duration end_time, Duration duration);
   // Makes the next report wait for a quorum, because another gateway may have stored one.
@@ -42,10 +45,14 @@ class PositionWriter {
     progress_ = {};
     has_finished_download_.reset();
     estimated_unit_.reset();
+    estimate_.reset();
   }
 
  private:
   Task<bool> AwaitQuorum(RequestScope scope, uint64_t position_id);
+  // Returns a PlayerPosition.download_sequence above all that this gateway has sent or seen, for a request at `time`.
+  uint64_t AllocateDownloadSequence(TimePoint time);
+  void SendEstimate(bool is_durable);
 
   EventLoop& loop_;
   uint64_t playback_epoch_;
@@ -59,6 +66,8 @@ class PositionWriter {
   std::optional<bool> has_finished_download_;
   std::optional<UnitIndex> estimated_unit_;
   TimePoint estimate_time_;
+  std::optional<proto::PlayerPosition> estimate_;  // The latest that was sent.
+  uint64_t download_sequence_ = 0;
 };
 
 }  // namespace stripecast

@@ -2,8 +2,10 @@
 
 #include <vector>
 
+#include "base/callback.h"
 #include "base/task.h"
 #include "gateway/playback/retryable.h"
+#include "gateway/playback/transfer_queue.h"
 #include "io/event_loop.h"
 
 namespace stripecast {
@@ -31,6 +33,11 @@ class RequestWaiter {
     if (!waiters_.empty()) WakeAt(loop_.Now());
   }
 
+  // Returns a NotifyAll that any thread may call, also after the waiter's destruction.
+  [[nodiscard]] std::function<void()> CreateNotifier() {
+    return [&loop = loop_, notify = lifetime_.Bind([this] { NotifyAll(); })] { loop.Post(notify); };
+  }
+
   // Waits for the next notification or `wake_time`; spurious wakeups are possible. Fails with kUnavailable if the
   // request is aborted or overdue. `cause` completes that error's message.
   Task<> Wait(const RequestScope& scope, std::string_view cause, TimePoint wake_time = TimePoint::max()) {
@@ -45,6 +52,18 @@ class RequestWaiter {
     co_return co_await wakeup;
   }
 
+  // Waits until `transfer` may start. Fails as Wait does.
+  Task<> AwaitTurn(const RequestScope& scope, std::string_view cause, TransferQueue& queue,
+                   TransferQueue::Transfer transfer) {
+    if (queue.TryAcquire(transfer.byte_count, loop_.Now())) co_return {};
+    TransferQueue::Turn turn(queue, transfer, CreateNotifier(), loop_.Now());
+    while (!turn.TryAcquire(loop_.Now())) {
+      const Result<> woken = co_await Wait(scope, cause, turn.retry_time());
+      if (!woken) co_return woken;
+    }
+    co_return {};
+  }
+
  private:
   static constexpr Duration kAbortCheckInterval = 250ms;
 
@@ -56,6 +75,7 @@ class RequestWaiter {
   std::vector<Callback<>> waiters_;
   TimePoint wake_time_ = TimePoint::max();
   std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace stripecast

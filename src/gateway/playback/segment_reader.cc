@@ -9,8 +9,6 @@ constexpr Duration kMaxRequestGap = 4s;
 constexpr double kBitrateTolerance = 1.1;
 // The media that a player gets at once after a start or a seek: a viewer's buffer, and two more segments.
 constexpr Duration kBurstDuration = kViewerBuffer + 4s;
-// It gets that media at least this many times as fast as it plays.
-constexpr int kMinBurstSpeed = 3;
 // After a seek, some players start at the very end of the second segment that they fetch, and need the third at once.
 constexpr UnitIndex kSeekLeadUnitCount = 2;
 // A seek's response waits no longer for those units.
@@ -37,17 +35,16 @@ struct SegmentReader::Progress {
 };
 
 SegmentReader::SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter,
-                             proto::Ticket::Delivery delivery)
+                             uint64_t stream_id, proto::Ticket::Delivery delivery)
     : context_(context),
       loop_(context.runtime.loop),
       access_(access),
       waiter_(waiter),
-      excess_limiter_(context.capacity, loop_.Now()),
+      excess_limiter_(context.capacity, stream_id, waiter.CreateNotifier(), loop_.Now()),
       is_for_cdn_(delivery == proto::Ticket::CDN),
       is_download_(delivery == proto::Ticket::DOWNLOAD),
       reserved_share_(GetGatewayShare(delivery)),
-      reserved_seconds_(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now()),
-      remaining_burst_(kBurstDuration) {}
+      reserved_seconds_(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now()) {}
 
 void SegmentReader::UseFullRate() {
   reserved_share_ = 1;
@@ -103,64 +100,55 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
 Task<> SegmentReader::AwaitTurn(const RequestScope& scope, const Read& read, bool is_video,
                                 double reserved_bits_per_second) {
   if (is_for_cdn_) co_return co_await AwaitOriginTurn(scope, read, reserved_bits_per_second);
-  if (is_download_) co_return co_await AwaitSpareTurn(scope, read);
+  if (is_download_) {
+    co_return co_await AwaitSpareTurn(scope, read.CountBytes(read.duration),
+                                      "the gateway has no spare capacity for the download");
+  }
   const bool is_later_seek = read.is_seek && is_video && video_cursor_;
   TimePoint wake_time = loop_.Now();
   if (is_later_seek) {
     if (is_seek_aborted_ && *is_seek_aborted_) wake_time += kSeekDebounceDelay;
     is_seek_aborted_ = scope.is_aborted;
   }
-  const auto try_seek = [&] {
-    if (!excess_limiter_.TryAcquireSeek(read.CountBytes(std::max(read.duration, kViewerBuffer)), loop_.Now()))
-      return false;
+  const uint64_t seek_byte_count = read.CountBytes(std::max(read.duration, kViewerBuffer));
+  const auto try_seek = [&](ExcessLimiter::Request& request) {
+    if (!request.TryAcquire(loop_.Now()) && !excess_limiter_.TryAcquireReservedSeek(loop_.Now())) return false;
     // What was fetched for the earlier position no longer counts.
     reserved_seconds_ = TokenBucket(kBitrateTolerance * reserved_share_, ToSeconds(kBurstDuration), loop_.Now());
     reserved_seconds_.Consume(ToSeconds(read.duration), loop_.Now());
     paid_time_ = loop_.Now();
-    remaining_burst_ = kBurstDuration;
     return true;
   };
-  const bool lacks_burst = reserved_seconds_.GetBalance(loop_.Now()) < ToSeconds(kBurstDuration / 2);
-  for (bool is_admitted = !is_later_seek && read.may_be_seek && lacks_burst && try_seek(); !is_admitted;) {
+  if (!is_later_seek && read.may_be_seek && reserved_seconds_.GetBalance(loop_.Now()) < ToSeconds(kBurstDuration / 2)) {
+    if (ExcessLimiter::Request request(excess_limiter_, seek_byte_count); try_seek(request)) co_return {};
+  }
+  ExcessLimiter::Request excess(excess_limiter_, is_later_seek ? seek_byte_count : read.CountBytes(read.duration));
+  for (const TimePoint start_time = wake_time;;) {
     const TimePoint now = loop_.Now();
     if (*scope.is_aborted) co_return MakeAbortError();
-    if (now >= wake_time && is_later_seek) {
-      if (try_seek()) break;
-      wake_time = excess_limiter_.GetNextSeekTime(now);
-    } else if (now >= wake_time) {
-      if (reserved_seconds_.GetBalance(now) > 0) {
+    if (now >= start_time && is_later_seek) {
+      if (try_seek(excess)) co_return {};
+      wake_time = std::min(excess.retry_time(), excess_limiter_.GetNextSeekTime(now));
+    } else if (now >= start_time) {
+      const bool is_reserved = reserved_seconds_.GetBalance(now) > 0;
+      // A queued request may already have been charged to the spare capacity.
+      if ((!is_reserved || excess.is_queued()) && excess.TryAcquire(now)) co_return {};
+      if (is_reserved) {
         reserved_seconds_.Consume(ToSeconds(read.duration) * read.bits_per_second / reserved_bits_per_second, now);
-        break;
+        co_return {};
       }
-      if (excess_limiter_.TryAcquireTransfer(read.CountBytes(read.duration), now)) co_return {};
-      wake_time = std::min(excess_limiter_.next_time(), now + reserved_seconds_.GetDelay(0, now) + 1ms);
+      wake_time = std::min(excess.retry_time(), now + reserved_seconds_.GetDelay(0, now) + 1ms);
     }
     const Result<> woken =
         co_await waiter_.Wait(scope, "the playback exceeds its reservation, and the gateway is full", wake_time);
     if (!woken) co_return woken;
   }
-  if (!is_video || remaining_burst_ <= 0s) co_return {};
-  co_return co_await AwaitBurstTurn(scope, read);
 }
 
-// A saturated link drops packets, and then starves the connections that have none in flight: those of new players.
-Task<> SegmentReader::AwaitBurstTurn(const RequestScope& scope, const Read& read) {
-  const bool is_first = std::exchange(remaining_burst_, remaining_burst_ - read.duration) == kBurstDuration;
-  const TimePoint now = loop_.Now();
-  excess_limiter_.ChargeTransfer(read.CountBytes(read.duration), now);
-  const TimePoint turn_time = context_.capacity.ScheduleBurstTransfer(read.CountBytes(read.duration), now);
-  const TimePoint start_time = is_first ? now : std::min(turn_time, now + (read.duration / kMinBurstSpeed));
-  while (loop_.Now() < start_time) {
-    const Result<> woken = co_await waiter_.Wait(scope, "many playbacks of the gateway start or seek", start_time);
-    if (!woken) co_return woken;
-  }
-  co_return {};
-}
-
-Task<> SegmentReader::AwaitSpareTurn(const RequestScope& scope, const Read& read) {
-  while (!excess_limiter_.TryAcquireTransfer(read.CountBytes(read.duration), loop_.Now())) {
-    const Result<> woken =
-        co_await waiter_.Wait(scope, "the gateway has no spare capacity for the download", excess_limiter_.next_time());
+Task<> SegmentReader::AwaitSpareTurn(const RequestScope& scope, uint64_t byte_count, std::string_view cause) {
+  ExcessLimiter::Request request(excess_limiter_, byte_count);
+  while (!request.TryAcquire(loop_.Now())) {
+    const Result<> woken = co_await waiter_.Wait(scope, cause, request.retry_time());
     if (!woken) co_return woken;
   }
   co_return {};
@@ -168,17 +156,30 @@ Task<> SegmentReader::AwaitSpareTurn(const RequestScope& scope, const Read& read
 
 Task<> SegmentReader::AwaitOriginTurn(const RequestScope& scope, const Read& read, double reserved_bits_per_second) {
   const double bit_count = ToSeconds(read.duration) * read.bits_per_second;
+  const auto byte_count = static_cast<uint64_t>(bit_count / 8);
   std::optional<TimePoint> start_time;
+  // While other transfers wait for spare capacity, a miss gets it only through a turn of its own.
+  std::optional<ExcessLimiter::Request> excess;
   while (true) {
     const TimePoint now = loop_.Now();
+    if (excess && excess->TryAcquire(now)) {
+      context_.capacity.RecordOriginTransfer(byte_count);
+      co_return {};
+    }
     if (!start_time) {
       const bool is_reserved = reserved_seconds_.GetBalance(now) > 0;
-      start_time = context_.capacity.ScheduleOriginTransfer(static_cast<uint64_t>(bit_count / 8), is_reserved, now);
+      start_time = context_.capacity.ScheduleOriginTransfer(byte_count, is_reserved, now);
       if (start_time && is_reserved) reserved_seconds_.Consume(bit_count / reserved_bits_per_second, now);
+      if (start_time) excess.reset();
+    }
+    if (!start_time && !excess) {
+      excess.emplace(excess_limiter_, byte_count);
+      continue;
     }
     if (start_time && *start_time <= now) co_return {};
-    const Result<> woken = co_await waiter_.Wait(scope, "the CDN's cache misses exceed the gateway's free capacity",
-                                                 start_time.value_or(now + kOriginRetryDelay));
+    const Result<> woken =
+        co_await waiter_.Wait(scope, "the CDN's cache misses exceed the gateway's free capacity",
+                              start_time ? *start_time : std::min(excess->retry_time(), now + kOriginRetryDelay));
     if (!woken) co_return woken;
   }
 }
@@ -201,10 +202,10 @@ Task<BufferList> SegmentReader::ReadUnits(RequestScope scope, PlaybackMedia& med
             .prefetch_end_unit = end_unit,
             .is_seek = true};
     const uint32_t length = read.layout->manifest.unit_lengths[read.first_unit];
-    while (plan.is_preview && !excess_limiter_.TryAcquireTransfer(length, loop_.Now())) {
-      const Result<> woken =
-          co_await waiter_.Wait(scope, "the gateway has no spare capacity for previews", excess_limiter_.next_time());
-      if (!woken) co_return ForwardError(woken);
+    if (plan.is_preview) {
+      const Result<> admitted =
+          co_await AwaitSpareTurn(scope, length, "the gateway has no spare capacity for previews");
+      if (!admitted) co_return ForwardError(admitted);
       if (access_.ticket().group() != group) co_return make_move_error();
     }
   } else {
@@ -262,8 +263,7 @@ Task<> SegmentReader::ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr
       .unit = unit,
       .use = is_needed ? read.use : UnitUse::kPending,
       .is_for_cdn = is_for_cdn_,
-      .claim = {lease.ticket(), access_.ticket().group(), read.layout->map.seed,
-                is_start ? std::nullopt : std::optional(deadline)},
+      .claim = {lease.ticket(), access_.ticket().group(), is_start ? std::nullopt : std::optional(deadline)},
       .on_fetch = [this, &charge, cost] { paid_time_ = std::max(paid_time_, loop_.Now()) + (charge = cost); }};
   Result<Buffer> data = co_await context_.units.ReadUnit(std::move(request));
   // The nodes have sent it on their spare capacity.

@@ -13,7 +13,7 @@ namespace stripecast {
 class SegmentReader {
  public:
   // The referents must outlive the reader.
-  SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter,
+  SegmentReader(const PlaybackContext& context, StreamAccess& access, RequestWaiter& waiter, uint64_t stream_id,
                 proto::Ticket::Delivery delivery);
 
   // The gateway has raised its reservation to the playback's whole bitrate.
@@ -56,12 +56,10 @@ class SegmentReader {
   // Returns whether that is the case.
   bool ShareVideoUnits(const PlaybackMedia& media, FilePlan& plan) const;
   Task<> AwaitTurn(const RequestScope& scope, const Read& read, bool is_video, double reserved_bits_per_second);
-  // Spaces the video segments after a start or a seek while many playbacks take theirs.
-  Task<> AwaitBurstTurn(const RequestScope& scope, const Read& read);
   // AwaitTurn for a CDN's cache miss, which also needs its turn in the gateway's OriginReservation.
   Task<> AwaitOriginTurn(const RequestScope& scope, const Read& read, double reserved_bits_per_second);
-  // AwaitTurn for a download, which has no reservation.
-  Task<> AwaitSpareTurn(const RequestScope& scope, const Read& read);
+  // AwaitTurn for a download or a preview, which has no reservation. For `cause`, see RequestWaiter::Wait.
+  Task<> AwaitSpareTurn(const RequestScope& scope, uint64_t byte_count, std::string_view cause);
   Task<> ReadUnit(const Read& read, UnitIndex unit, std::shared_ptr<Progress> progress);
 
   const PlaybackContext& context_;
@@ -80,7 +78,6 @@ class SegmentReader {
   std::optional<SourceUnits> video_units_;  // Of the latest request.
   AbortFlag is_seek_aborted_;
   AbortFlag is_video_aborted_;
-  Duration remaining_burst_;  // Of video, after the latest start or seek.
   TaskGroup reads_;
 };
 

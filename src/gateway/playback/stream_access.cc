@@ -47,8 +47,14 @@ void AddGrantToClaims(const StreamGrant& grant, proto::PlaybackClaims& claims) {
 }
 
 StreamAccess::StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter,
-                           std::function<std::optional<ViewerPosition>()> get_position)
-    : context_(context), claims_(claims), waiter_(waiter), get_position_(std::move(get_position)) {}
+                           std::function<std::optional<ViewerPosition>()> get_position,
+                           std::function<void(Need, Completion<>)> check_restart, uint32_t max_playbacks_per_url)
+    : context_(context),
+      claims_(claims),
+      waiter_(waiter),
+      get_position_(std::move(get_position)),
+      check_restart_(std::move(check_restart)),
+      max_playbacks_per_url_(max_playbacks_per_url) {}
 
 void StreamAccess::AdoptGrant(const StreamGrant& grant) {
   is_ticket_for_stop_ = false;
@@ -148,7 +154,8 @@ Task<> StreamAccess::AwaitLease(RequestScope scope, Need need, bool (*is_suffici
             (cause.code == ErrorCode::kResourceExhausted && need.restart == Restart::kWithRetry &&
              GetStoredGeneration() == 0) ||
             (cause.code == ErrorCode::kResourceExhausted && lease_ && !lease_->group()->IsReadable());
-        if (!may_succeed) co_return std::unexpected(cause);
+        // A waiting request would keep the capacity that it has reserved at this gateway.
+        if (!may_succeed || renewal->is_refused_by_gateway) co_return std::unexpected(cause);
       }
       renewal.reset();
     }
@@ -172,6 +179,19 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
   if (auto renewal = renewal_.lock(); renewal && !renewal->is_done) return renewal;
   auto renewal = std::make_shared<Renewal>(need);
   renewal_ = renewal;
+  if (need.restart == Restart::kOnce || need.restart == Restart::kWithRetry) {
+    check_restart_(need, lifetime_.Bind([this, token = renewal_](const Result<>& checked) {
+      if (const std::shared_ptr<Renewal> awaited = token.lock())
+        SendRenewal(awaited, checked ? std::nullopt : std::optional(checked.error()));
+    }));
+  } else {
+    SendRenewal(renewal, std::nullopt);
+  }
+  return renewal;
+}
+
+void StreamAccess::SendRenewal(const std::shared_ptr<Renewal>& renewal, std::optional<Error> refusal) {
+  const Need need = renewal->need;
   // A request notices its abort only at its next wakeup. Until then, the call could look up a later stop and undo it.
   const auto is_aborted = [token = renewal_] {
     const std::shared_ptr<Renewal> awaited = token.lock();
@@ -179,25 +199,33 @@ std::shared_ptr<StreamAccess::Renewal> StreamAccess::StartRenewal(Need need) {
     return !awaited || (!awaited->abort_flags.empty() && std::ranges::all_of(awaited->abort_flags, is_set));
   };
   const std::optional<ViewerPosition> position = get_position_();
-  const RenewalOptions options{.may_restart = need.restart != Restart::kNever,
+  // The count of the URL's streams needs their shard, on which the renewal of an active stream must not depend.
+  const bool is_limited =
+      need.restart != Restart::kNever && need.restart != Restart::kForStop && !refusal &&
+      (is_ticket_for_stop_ || (lease_ && (HasRefusal(*lease_, ErrorCode::kStaleTicket) || lease_->WasReleased())));
+  const RenewalOptions options{.may_restart = need.restart != Restart::kNever && !refusal,
                                .is_stopping = need.restart == Restart::kForStop,
                                .report_sequence = need.report_sequence,
                                .link_signed_unix_ms = GetSigningTime(claims_.link()),
                                .is_aborted = is_aborted,
                                .position = position,
-                               .has_no_reports = !position && GetStoredGeneration() == 0};
+                               .has_no_reports = !position && GetStoredGeneration() == 0,
+                               .link_id = claims_.link().link_id(),
+                               .max_link_streams = is_limited ? max_playbacks_per_url_ : 0};
   StreamApi(context_.headend)
       .RenewPlayback(StreamId{claims_.stream_id()}, claims_.resume_epoch(), options,
-                     lifetime_.Bind([this, token = renewal_](const AdmissionResult& admission) {
+                     lifetime_.Bind([this, token = renewal_, refusal](const AdmissionResult& admission) {
                        // A grant that nobody awaits stays unused, so that it displaces no other viewer.
                        const std::shared_ptr<Renewal> awaited = token.lock();
                        if (!awaited) return;
                        awaited->is_done = true;
                        admission ? AdoptGrant(*admission) : void(awaited->error = admission.error());
+                       awaited->is_refused_by_gateway =
+                           refusal && !admission && admission.error().code == ErrorCode::kSupersededRequest;
+                       if (awaited->is_refused_by_gateway) awaited->error = refusal;
                        if (admission) is_ticket_for_stop_ = awaited->need.restart == Restart::kForStop;
                        waiter_.NotifyAll();
                      }));
-  return renewal;
 }
 
 void StreamAccess::RequestMove() {

@@ -26,12 +26,15 @@ class StreamAccess {
   struct Need {
     Restart restart = Restart::kNever;
     std::optional<uint64_t> report_sequence;  // The stream is not admitted again for an outdated report.
+    bool is_for_report = false;
   };
 
   // The referents must outlive the object. `waiter` is notified of each change. `get_position` returns nullopt
-  // if the player has sent this gateway no report.
+  // if the player has sent this gateway no report. `check_restart` tells whether this gateway has the capacity to
+  // admit the stream again.
   StreamAccess(const PlaybackContext& context, const proto::PlaybackClaims& claims, RequestWaiter& waiter,
-               std::function<std::optional<ViewerPosition>()> get_position);
+               std::function<std::optional<ViewerPosition>()> get_position,
+               std::function<void(Need, Completion<>)> check_restart, uint32_t max_playbacks_per_url);
 
   // Continues with the ticket of `grant`.
   void AdoptGrant(const StreamGrant& grant);
@@ -71,6 +74,7 @@ class StreamAccess {
     Need need;
     std::optional<Error> error;
     bool is_done = false;
+    bool is_refused_by_gateway = false;
     std::vector<AbortFlag> abort_flags;  // Of the requests that have awaited it.
   };
 
@@ -78,6 +82,8 @@ class StreamAccess {
   Task<> AwaitLease(RequestScope scope, Need need, bool (*is_sufficient)(StreamLease&));
   // Returns the renewal in progress, which ends once nobody keeps the result.
   std::shared_ptr<Renewal> StartRenewal(Need need);
+  // With `refusal`, the renewal restarts no stopped stream, and fails with that error instead.
+  void SendRenewal(const std::shared_ptr<Renewal>& renewal, std::optional<Error> refusal);
   void OpenLease(std::string signed_ticket, const proto::GroupConfig& group);
   void HandleLeaseChange();
   void FollowRedirect();
@@ -88,6 +94,8 @@ class StreamAccess {
   const proto::PlaybackClaims& claims_;
   RequestWaiter& waiter_;
   std::function<std::optional<ViewerPosition>()> get_position_;
+  std::function<void(Need, Completion<>)> check_restart_;
+  uint32_t max_playbacks_per_url_;
   proto::Ticket ticket_;
   bool is_ticket_for_stop_ = false;  // See Restart::kForStop.
   std::shared_ptr<StreamLease> lease_;

@@ -315,11 +315,11 @@ void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion do
 std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupResources& resources,
                                                                  const StreamLoad& load) const {
   StreamLoad mean_load;
-  if (table_.size() == 0) {
+  if (table_.CountViewers() == 0) {
     mean_load = ComputeStreamLoad(resources.GetLayout(), {.bits_per_second = kTypicalBitsPerSecond,
                                                           .viewer_xor = context_.options.GetViewerXor()});
   } else {
-    mean_load.Add(load, 1 / static_cast<double>(table_.size()));
+    mean_load.Add(load, 1 / static_cast<double>(table_.CountViewers()));
   }
   return {ComputeMaxStreamCount(resources, mean_load), mean_load};
 }
@@ -357,8 +357,8 @@ proto::GroupDemand GroupAdmission::GetDemand() {
   demand.set_requested_share(table_.GetRequestedShare());
   demand.set_is_limited_by_backlog(forecast_.IsLimitedByBacklog(context_.loop.GetWallTime()));
   const auto [stream_count, mean_load] = EstimateCapacity(GetResources(), table_.load());
-  demand.set_capacity_bits_per_second(table_.size() == 0 ? ComputeBudget(GetResources())
-                                                         : std::max(stream_count, 1U) * mean_load.link_rate);
+  demand.set_capacity_bits_per_second(table_.CountViewers() == 0 ? ComputeBudget(GetResources())
+                                                                 : std::max(stream_count, 1U) * mean_load.link_rate);
   for (auto& [id, replica] : replicas) {
     replica.set_replica_id(std::to_underlying(id));
     *demand.add_replicas() = std::move(replica);

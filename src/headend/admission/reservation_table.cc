@@ -158,6 +158,7 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 }
 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
+  if (entry.reservation.is_download) download_count_ += sign;
   const Reservation& reservation = entry.reservation;
   const bool has_own_load = !reservation.is_cdn && !reservation.is_download;
   (reservation.is_cdn ? cdn_load_ : load_).Add(entry.load, sign);

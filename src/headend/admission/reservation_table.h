@@ -83,6 +83,8 @@ class ReservationTable {
   [[nodiscard]] GroupLayout layout() const { return layout_; }
   [[nodiscard]] ErasureScheme scheme() const { return layout_.scheme(); }
   [[nodiscard]] size_t size() const { return entries_.size(); }
+  // Counts the reservations that have a load, which downloads have not.
+  [[nodiscard]] size_t CountViewers() const { return entries_.size() - download_count_; }
   // Includes the OriginReservation.
   [[nodiscard]] StreamLoad load() const { return AddOriginLoad(cdn_load_); }
   // Returns what load() would be with one more reservation.
@@ -152,6 +154,7 @@ class ReservationTable {
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;
   std::map<ReplicaId, ReplicaCoverage> coverages_;
+  size_t download_count_ = 0;
   StreamLoad load_;
   StreamLoad cdn_load_;  // Of the CDN streams, as if every request missed. `load_` has the others.
   OriginReservation origin_;

@@ -60,22 +60,51 @@ void GatewayRegistry::HandleHeartbeat(const ApiCall& call) {
     return call.Fail(MakeError(ErrorCode::kFailedPrecondition, "cannot add {}: {} gateways are listed; retire some",
                                name, gateways_.size()));
   }
-  if (gateways_.insert_or_assign(name, Heartbeat{std::move(status), loop_.Now()}).second) timer_->StartAfter(0s);
+  if (const auto previous = gateways_.find(name); previous != gateways_.end()) {
+    const proto::GatewayStatus& previous_status = previous->second.status;
+    if (previous_status.instance_id() == status.instance_id()) {
+      // A delayed heartbeat has an earlier sum.
+      status.set_taken_over_mbit(std::max(status.taken_over_mbit(), previous_status.taken_over_mbit()));
+      taken_over_mbit_ += status.taken_over_mbit() - previous_status.taken_over_mbit();
+    } else if (previous_status.reserved_mbit() > 0) {
+      if (former_processes_.size() < kMaxGatewayCount) former_processes_.push_back(previous->second.DescribeLoss());
+      taken_over_mbit_ += status.taken_over_mbit();
+    }
+  }
+  if (gateways_.insert_or_assign(name, Heartbeat{std::move(status), loop_.Now(), taken_over_mbit_}).second)
+    timer_->StartAfter(0s);
+  std::erase_if(former_processes_, [this](const LostGateway& process) {
+    return loop_.Now() >= process.heartbeat_time + LostGateway::kPausedPlayerTimeout;
+  });
+  if (!IsLimitKnown()) return call.Reply({{"is_limit_known", false}});
   const std::optional<double> available_mbit = ComputeAvailableMbit();
   call.Reply(available_mbit ? Json{{"available_mbit", *available_mbit}} : Json::object());
 }
 
+bool GatewayRegistry::IsLimitKnown() const {
+  const auto has_reported = [](const auto& entry) { return !entry.second.status.instance_id().empty(); };
+  return loop_.Now() >= start_time_ + kHeartbeatTimeout ||
+         (gateways_.size() > 1 && std::ranges::all_of(gateways_, has_reported));
+}
+
 std::optional<double> GatewayRegistry::ComputeAvailableMbit() const {
-  if (gateways_.size() < 2) return std::nullopt;
+  std::vector<LostGateway> lost_gateways = former_processes_;
   double available_mbit = 0;
   double max_capacity_mbit = 0;
+  bool keeps_reserve = gateways_.size() > 1;
   for (const auto& [name, heartbeat] : gateways_) {
-    // The reserve is in use, or this head-end has not yet heard of every gateway.
-    if (!IsLive(name) || heartbeat.status.capacity_mbit() == 0) return std::nullopt;
+    if (!IsLive(name) || heartbeat.status.capacity_mbit() == 0) {
+      // The reserve is in use.
+      keeps_reserve = false;
+      if (!IsLive(name)) lost_gateways.push_back(heartbeat.DescribeLoss());
+      continue;
+    }
     available_mbit += heartbeat.status.capacity_mbit() - heartbeat.status.reserved_mbit();
     max_capacity_mbit = std::max(max_capacity_mbit, heartbeat.status.capacity_mbit());
   }
-  return available_mbit - max_capacity_mbit;
+  const double takeover_mbit = ComputeTakeoverReserve(std::move(lost_gateways), taken_over_mbit_, loop_.Now());
+  if (!keeps_reserve && takeover_mbit == 0) return std::nullopt;
+  return available_mbit - takeover_mbit - (keeps_reserve ? max_capacity_mbit : 0);
 }
 
 void GatewayRegistry::RetireGateway(const ApiCall& call) {
@@ -87,7 +116,8 @@ void GatewayRegistry::RetireGateway(const ApiCall& call) {
   context_.store.Commit({.mutations = {{kKeyPrefix + name, std::nullopt}}},
                         lifetime_.Bind([this, call, name](const Result<Revision>& committed) {
                           if (!committed) return call.Fail(ForwardError(committed));
-                          gateways_.erase(name);
+                          if (const auto entry = gateways_.extract(name))
+                            former_processes_.push_back(entry.mapped().DescribeLoss());
                           call.Reply({{"message", name + " is retired"}});
                         }));
 }

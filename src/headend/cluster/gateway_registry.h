@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "headend/cluster/takeover_reserve.h"
 #include "headend/cluster/view_publisher.h"
 #include "headend/headend_context.h"
 #include "protocol/experience.pb.h"
@@ -22,14 +23,21 @@ class GatewayRegistry {
 
  private:
   struct Heartbeat {
+    [[nodiscard]] LostGateway DescribeLoss() const {
+      return {receive_time, status.reserved_mbit(), status.paused_mbit(), taken_over_mbit};
+    }
+
     proto::GatewayStatus status;
     TimePoint receive_time;
+    double taken_over_mbit = 0;  // The registry's at `receive_time`.
   };
 
   [[nodiscard]] bool IsLive(const std::string& name) const;
-  // Returns what new playbacks may reserve so that all fit without the largest gateway. With one gateway, or while one
-  // is down, only each gateway's own limit applies.
+  // Returns what new playbacks may reserve so that all fit without the largest gateway, or else without those that are
+  // down. That includes the playbacks of lost processes which may still come. A single gateway needs no such limit.
   [[nodiscard]] std::optional<double> ComputeAvailableMbit() const;
+  // Returns false while a head-end that has just started may not have heard of every gateway.
+  [[nodiscard]] bool IsLimitKnown() const;
   void HandleHeartbeat(const ApiCall& call);
   void RetireGateway(const ApiCall& call);
   void ReadNames();
@@ -40,6 +48,8 @@ class GatewayRegistry {
   EventLoop& loop_;
   TimePoint start_time_;
   std::map<std::string, Heartbeat> gateways_;
+  std::vector<LostGateway> former_processes_;  // Of gateways that have restarted or were retired.
+  double taken_over_mbit_ = 0;                 // The sum of the increases of GatewayStatus.taken_over_mbit.
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
 };

@@ -22,7 +22,8 @@ constexpr uint32_t kMaxHopCount = 16;
 constexpr uint64_t kAnyEpoch = std::numeric_limits<uint64_t>::max();
 
 // A new viewer continues a replaced title at the same media time, in a rendition that the new version has.
-void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket) {
+void SelectCurrentVersion(const proto::TitleRecord& title, std::optional<uint32_t> max_rendition,
+                          proto::Ticket& ticket) {
   const proto::TitleInfo* version = FindCurrentVersion(title);
   if (version != nullptr && version->version() == ticket.title_version())
     UpdateRenditionIndex(*version, GetCurrentRevision(*version), ticket);
@@ -31,7 +32,8 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   ticket.clear_track_mask();
   if (version == nullptr) return;
   if (IsAdaptive(ticket) || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
-    ticket.set_rendition(RankRenditions(*version).front());
+    const bool has_limit = max_rendition && std::cmp_less(*max_rendition, version->renditions_size());
+    ticket.set_rendition(has_limit ? *max_rendition : RankRenditions(*version).front());
   }
 }
 
@@ -187,14 +189,18 @@ Task<proto::StreamRecord> StreamCoordinator::ApplyOperation(const Operation& ope
     if (stream.has_final_copy) result->set_final_copy_epoch(record.ticket().resume_epoch());
     if (result->final_copy_epoch() < record.ticket().resume_epoch()) AddServingOrigin(record.ticket(), *result);
   }
+  std::optional<uint32_t> max_rendition;
+  if (operation.resume().has_max_rendition()) max_rendition = operation.resume().max_rendition();
   for (const StreamAction action : transition->actions) {
-    if (result) result = co_await RunAction(action, std::move(*result), transition->may_change_renditions);
+    if (result)
+      result = co_await RunAction(action, std::move(*result), transition->may_change_renditions, max_rendition);
   }
   co_return result;
 }
 
 Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, proto::StreamRecord record,
-                                                       bool may_change_renditions) {
+                                                       bool may_change_renditions,
+                                                       std::optional<uint32_t> max_rendition) {
   const StreamId id = GetStreamId(record);
   Result<proto::StreamRecord> result;
   switch (action) {
@@ -223,9 +229,9 @@ Task<proto::StreamRecord> StreamCoordinator::RunAction(StreamAction action, prot
     case kAdmit:
       co_return co_await ReserveReplica(std::move(record), /*may_downgrade=*/true);
     case kReadmit:
-      co_return co_await ReserveVersion(std::move(record), may_change_renditions);
+      co_return co_await ReserveVersion(std::move(record), may_change_renditions, max_rendition);
     case kReplace:
-      result = co_await ReserveVersion(record, may_change_renditions);
+      result = co_await ReserveVersion(record, may_change_renditions, max_rendition);
       if (result && result->ticket().group() != group_) admission_.ReleaseStream(id, record.ticket().resume_epoch());
       co_return result;
     case kMove:
@@ -322,7 +328,8 @@ Task<proto::StreamRecord> StreamCoordinator::MoveStream(proto::StreamRecord reco
   co_return moved;
 }
 
-Task<proto::StreamRecord> StreamCoordinator::ReserveVersion(proto::StreamRecord record, bool may_change_renditions) {
+Task<proto::StreamRecord> StreamCoordinator::ReserveVersion(proto::StreamRecord record, bool may_change_renditions,
+                                                            std::optional<uint32_t> max_rendition) {
   while (true) {
     const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record.ticket().title_id()});
     if (title != nullptr && IsOfDeletedFilm(*title, record.ticket())) {
@@ -330,7 +337,7 @@ Task<proto::StreamRecord> StreamCoordinator::ReserveVersion(proto::StreamRecord 
                           FormatId(GetStreamId(record)), title->name());
     }
     const bool follows_title = title != nullptr && may_change_renditions;
-    if (follows_title) SelectCurrentVersion(*title, *record.mutable_ticket());
+    if (follows_title) SelectCurrentVersion(*title, max_rendition, *record.mutable_ticket());
     auto reserved = co_await ReserveReplica(record, may_change_renditions);
     if (reserved || !follows_title || !IsReplacedSince(context_.catalog, record.ticket(), reserved.error()))
       co_return reserved;

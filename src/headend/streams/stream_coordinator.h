@@ -31,14 +31,16 @@ class StreamCoordinator {
   Task<> ProcessQueue(StreamId id);
   Task<proto::StreamRecord> FollowPointer(GroupIndex group, proto::StreamOperation operation);
   Task<proto::StreamRecord> ApplyOperation(const proto::StreamOperation& operation, LocatedStream stream);
-  Task<proto::StreamRecord> RunAction(StreamAction action, proto::StreamRecord record, bool may_change_renditions);
+  Task<proto::StreamRecord> RunAction(StreamAction action, proto::StreamRecord record, bool may_change_renditions,
+                                      std::optional<uint32_t> max_rendition);
   Task<proto::StreamRecord> RegisterGrant(proto::StreamRecord record);
   Task<proto::StreamRecord> RevokeStream(proto::StreamRecord record);
   Task<proto::StreamRecord> MoveStream(proto::StreamRecord record);
   // Performs StreamOperation.fence.
   Task<proto::StreamRecord> AcceptFence(proto::StreamRecord record);
   // Reserves any replica of the stream's title version; see Transition::may_change_renditions.
-  Task<proto::StreamRecord> ReserveVersion(proto::StreamRecord record, bool may_change_renditions);
+  Task<proto::StreamRecord> ReserveVersion(proto::StreamRecord record, bool may_change_renditions,
+                                           std::optional<uint32_t> max_rendition);
   Task<proto::StreamRecord> ReserveReplica(proto::StreamRecord record, bool may_downgrade);
   // Succeeds once every later owner of this group will issue higher resume epochs than that of `ticket`.
   Task<> GuardEpoch(const proto::Ticket& ticket);

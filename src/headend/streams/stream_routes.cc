@@ -375,6 +375,7 @@ Task<proto::StreamRecord> StreamRoutes::ResumeStream(ApiCall call) {
   }
   Operation operation;
   *operation.mutable_resume()->mutable_viewer() = std::move(*viewer);
+  if (request->has_max_rendition()) operation.mutable_resume()->set_max_rendition(request->max_rendition());
   operation.mutable_resume()->set_viewer_epoch(request->viewer_epoch());
   operation.set_allows_stale_position(request->allow_stale_position());
   const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
@@ -405,6 +406,10 @@ Task<proto::StreamRecord> StreamRoutes::RenewStream(ApiCall call) {
   renew.set_has_no_reports(request->has_no_reports());
   if (request->has_stopped_epoch()) renew.set_stopped_epoch(request->stopped_epoch());
   if (request->has_report_sequence()) renew.set_report_sequence(request->report_sequence());
+  const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
+  if (!id) co_return ForwardError(id);
+  const Result<> limited = co_await accounts_.CheckLinkLimit(request->link_id(), "", request->max_link_streams(), *id);
+  if (!limited) co_return ForwardError(limited);
   co_return co_await SendForPath(call, operation);
 }
 

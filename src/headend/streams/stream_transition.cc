@@ -93,7 +93,10 @@ class GrantDecision {
                        "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatStreamId(),
                        record_.viewer_epoch(), resume.viewer_epoch());
     }
-    ChooseReservation(/*needs_other=*/ChangesPrice(request) ||
+    // A viewer may fetch every track of its ticket, so a gateway cannot leave out those that it has no capacity for.
+    const bool has_other_limit =
+        resume.has_max_rendition() && HasTracks(ticket_) && resume.max_rendition() != ticket_.rendition();
+    ChooseReservation(/*needs_other=*/ChangesPrice(request) || has_other_limit ||
                       (!HasTracks(ticket_) && request.audio() == proto::StreamViewer::ANY_RENDITION &&
                        viewer_.audio() != proto::StreamViewer::ANY_RENDITION));
     viewer_.set_resume_id(request.request_id());

@@ -206,6 +206,8 @@ proto::WatchNotice GatewayConnection::MakeNotice(uint64_t watch_id, proto::Watch
     const PositionVersion version = GetPositionVersion(*record);
     notice.set_position_epoch(version.epoch);
     notice.set_position_generation(version.generation);
+    notice.set_position_sequence(version.sequence);
+    notice.set_min_download_sequence(record->sequence());
     notice.set_is_paused(record->is_paused());
     notice.set_prefetch_depth(record->prefetch_depth());
   }

@@ -1,5 +1,6 @@
 """Gateways behind packaging/nginx.conf."""
 
+import contextlib
 import re
 import signal
 import subprocess
@@ -9,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.api_calls import list_group_nodes, list_replica_groups
+from tests.support.api_calls import list_gateway_addresses, list_group_nodes, list_replica_groups
 from tests.support.gateway_playback import LinkPlayback, sign_link_path
 from tests.support.http_requests import RequestFailed, format_response
 from tests.support.load_balancer import run_load_balancer
 from tests.support.media_files import encode_test_pattern, generate_film
-from tests.support.polling import poll_until
+from tests.support.polling import poll_until, wait_until
 from tests.support.title_transfers import ingest_title
 
 PLAYER_COUNT, TIMEOUT_S = 20, 90
@@ -43,6 +44,30 @@ def test_load_balancer_serves_every_admitted_playback(start_cluster):
             time.sleep(2)
     failures = [format_response(*response) for response in responses if response[0] != 200]
     assert not failures, f"{len(failures)} failures {failures[:1]}"
+
+
+def test_playback_moves_on_from_a_full_gateway(start_cluster):
+    """Each gateway has room for one playback, and each is full in turn, so once it is the one that nginx prefers."""
+    cluster = start_cluster({"gateway.link_mbit": 2}, group_size=3, spares=0, gateways=2)
+    ingest_title(cluster, "film", generate_film(cluster, "film.mp4", 10, 1, 1))
+    addresses = list_gateway_addresses(cluster, 2)
+    link_path = sign_link_path(cluster, title="film")
+    with run_load_balancer(cluster) as nginx_address:
+        for full_address, other_address in (addresses, reversed(addresses)):
+            playback = wait_until(lambda: start_playback(other_address, link_path), "a playback is admitted")
+            # A loader that falls back to its gateway may use the reserve.
+            loader = LinkPlayback(full_address, sign_link_path(cluster, title="film"), delivery="direct")
+            loader.fetch_required_file("0/0/0.m4s?delivery=gateway")
+            for playback.address, status in ((full_address, 503), (nginx_address, 200)):
+                assert playback.fetch_file("0/0/0.m4s")[0] == status
+            playback.address = other_address
+            for stopped in (playback, loader):
+                stopped.report_position(0, "stopped")
+
+
+def start_playback(address, link_path):
+    with contextlib.suppress(RequestFailed):
+        return LinkPlayback(address, link_path)
 
 
 def fetch_next_segment(playback):

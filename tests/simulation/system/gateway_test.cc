@@ -179,6 +179,57 @@ TEST_F(GatewayTest, ReportsWithoutNumbersKeepTheirOrderAcrossGatewaysWithWrongCl
   }
 }
 
+TEST_F(GatewayTest, EstimatesKeepTheirOrderAcrossGatewaysWithWrongClocks) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  gateway_.process.loop().ShiftWallClock(1h);
+  for (const int segment : {100, 20, 60, 10}) {
+    SimulatedGateway& gateway = segment >= 60 ? gateway_ : other_gateway_;
+    // The nodes do not tell a gateway of the later estimates of one that has taken its playback.
+    for (const int index : {segment - 5, segment}) {
+      ASSERT_TRUE(world_.Await<Playback::File>([&](auto done) {
+        gateway.playbacks.GetPlayback(claims).ReadFile(fmt::format("0/0/{}.m4s", index), claims,
+                                                       Cmcd{.buffer_length = 2s}, MakeOpenConnection(), done);
+      }));
+      world_.RunFor(2s);
+      EXPECT_EQ(LookUpStream(claims).position_s(), 2 * (index - 3));
+    }
+  }
+}
+
+TEST_F(GatewayTest, HeadRequestsDoNotExtendAReservation) {
+  const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
+  for (int segment = 0; segment < 10; ++segment) {
+    EXPECT_TRUE(world_.Await<Playback::File>([&](auto done) {
+      gateway_.playbacks.GetPlayback(claims).InspectFile(fmt::format("0/0/{}.m4s", segment), claims,
+                                                         MakeOpenConnection(), done);
+    }));
+    world_.RunFor(2s);
+  }
+  world_.RunFor(40s);  // The nodes count the last fetch as a connection for 30 s. Downloads would hold for 60 s.
+  EXPECT_EQ(LookUpStream(claims).state(), "stopped");
+}
+
+TEST_F(GatewayTest, TheRevocationOfAViewerFailsNoDownloadWhoseFetchItHasJoined) {
+  proto::LinkClaims link;
+  link.set_link_id(++last_link_id_);
+  link.set_title("film");
+  link.set_is_download(true);
+  const auto download = world_.Await<proto::PlaybackClaims>([&](auto done) {
+    gateway_.starter.StartPlayback(link, StreamId{}, {MakeOpenConnection()},
+                                   [done](const auto& started) mutable { done(started.value().claims); });
+  });
+  const proto::PlaybackClaims viewer = StartPlayback(gateway_, "film").value();
+  gateway_.process.host().link_mbit = 1;  // A unit takes about a second.
+  std::optional<Result<Playback::File>> segment;
+  RequestSegment(gateway_, *download, 0, 7, [&](Result<Playback::File> file) { segment = std::move(file); });
+  world_.RunFor(20ms);
+  RequestSegment(gateway_, viewer, 0, 7, [](const auto&) {});
+  world_.RunFor(20ms);
+  RevokeStream(viewer);
+  world_.RunFor(20s);
+  EXPECT_TRUE(segment.value()) << segment->error().message;
+}
+
 TEST_F(GatewayTest, ASegmentRequestDoesNotUndoAStopThatArrivesWhileItsGatewayLoadsTheTitle) {
   SyntheticTitle title = CreateRendition(kUnitLength, 10);
   proto::MediaDescription description;
