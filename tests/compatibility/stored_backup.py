@@ -53,9 +53,9 @@ def populate_cluster(cluster: LocalCluster) -> dict[str, Any]:
     cluster.run("titles", "window", "film", "--until", "2099-01-01T00:00:00Z")
 
     revoked_link = sign_link(cluster, title="film", account="revoked-0")
-    paths = [f"/v1/accounts/revoked-{index}/streams" for index in range(REVOCATION_COUNT)]
+    routes = [f"/v1/accounts/revoked-{index}/streams" for index in range(REVOCATION_COUNT)]
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda path: call_required_api(cluster, "DELETE", path), paths))
+        list(pool.map(lambda route: call_required_api(cluster, "DELETE", route), routes))
     playback = open_link(cluster, sign_link(cluster, title="film", account="17"))
     segment = playback.fetch_required_file(SEGMENT)
     playback.report_position(4, "paused")
@@ -81,7 +81,9 @@ def store_backup(archive_path: Path) -> None:
             cluster.down()
         options = ["--create", "--xz", "--sort=name", "--numeric-owner", "--owner=0", "--group=0"]
         members = ["backup", "expected.json", "secrets"]
-        subprocess.run(["tar", *options, "--file", archive_path, "--directory", cluster.directory, *members], check=True)
+        subprocess.run(
+            ["tar", *options, "--file", archive_path, "--directory", cluster.directory, *members], check=True
+        )
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "cli/commands/remote_sources.h"
 
+#include <algorithm>
+
 #include "base/exceptions.h"
 #include "cli/backup/s3_access.h"
 #include "ingest/planner/source_files.h"

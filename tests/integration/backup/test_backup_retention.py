@@ -10,7 +10,16 @@ from tests.support.backend import Backend
 from tests.support.etcd_faults import wipe_etcd
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.gateway_playback import open_link, sign_link
-from tests.support.library_backups import ProxyRequest, ProxyResponse, find_title_file, flip_last_bit, list_files, run_proxy, run_refused, write_s3_config
+from tests.support.library_backups import (
+    ProxyRequest,
+    ProxyResponse,
+    find_title_file,
+    flip_last_bit,
+    list_files,
+    run_proxy,
+    run_refused,
+    write_s3_config,
+)
 from tests.support.local_cluster import LocalCluster
 from tests.support.minio_server import BUCKET, MinioServer
 from tests.support.polling import wait_until

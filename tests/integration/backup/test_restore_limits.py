@@ -22,7 +22,9 @@ def test_request_of_positions_has_at_most_64_buckets(
     store_old_streams(original, [bucket << 52 for bucket in buckets], age_s=10 * 86400)
     original.run("backup", tmp_path / "backup")
     requests: list[tuple[str, str]] = []
-    with run_proxy(restored.headend_addresses[0], lambda request: requests.append((request.method, request.path))) as port:
+    with run_proxy(
+        restored.headend_addresses[0], lambda request: requests.append((request.method, request.path))
+    ) as port:
         report = restored.run_json("--headend", f"http://127.0.0.1:{port}", "restore", tmp_path / "backup")
     assert report["position_count"] == len(buckets)
     assert requests.count(("POST", "/v1/positions")) >= 10  # Five for the records, and five for the shards' copies.

@@ -4,6 +4,7 @@ import hashlib
 import random
 import subprocess
 import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -31,7 +32,9 @@ class RandomLibrary:
 
     def __init__(self, cluster: LocalCluster, generator: random.Random) -> None:
         self.cluster, self.generator, self.cue_count = cluster, generator, 0
-        self.films = [encode_test_pattern(cluster, f"{width}.mkv", 8, f"-s {width}x18 -b:a 8k") for width in (32, 48, 64)]
+        self.films = [
+            encode_test_pattern(cluster, f"{width}.mkv", 8, f"-s {width}x18 -b:a 8k") for width in (32, 48, 64)
+        ]
         self.names = generator.sample(NAMES, 4)
         self.links: list[Any] = []
         self.streams: list[tuple[Any, str]] = []  # Each with its link.
@@ -60,7 +63,9 @@ class RandomLibrary:
             self.cluster.run("tracks", "remove", "--", name, self.generator.choice(tracks)["track_id"])
 
     def set_window(self, name: str) -> None:
-        self.cluster.run("titles", "window", "--until", f"{self.generator.randrange(2100, 2999)}-01-01T00:00:00Z", "--", name)
+        self.cluster.run(
+            "titles", "window", "--until", f"{self.generator.randrange(2100, 2999)}-01-01T00:00:00Z", "--", name
+        )
 
     def prepare_title(self, name: str) -> None:
         self.cluster.run("titles", "prepare", "--replicas", 2, "--", name)
@@ -94,7 +99,7 @@ class RandomLibrary:
         self.cluster.run(*self.generator.choice(commands))
 
     def apply_changes(self, change_count: int) -> None:
-        weights = {
+        weights: dict[Callable[[str], None], int] = {
             self.replace_title: 2,
             self.save_title_again: 1,
             self.add_subtitles: 4,
@@ -131,7 +136,10 @@ class RandomLibrary:
             "prepared": cluster.list_title_names("--prepared"),
             "positions": [list_positions(account) for account in ACCOUNTS],
             "revocations": call_required_api(cluster, "GET", "/v1/revocations"),
-            "links": [cluster.request("GET", cluster.gateway_url + link["link_path"] + "titles", role=None).status for link in self.links],
+            "links": [
+                cluster.request("GET", cluster.gateway_url + link["link_path"] + "titles", role=None).status
+                for link in self.links
+            ],
         }
 
     def repeat_requests(self, cluster: LocalCluster) -> list[Any]:
@@ -139,7 +147,9 @@ class RandomLibrary:
         responses = [Backend(cluster).call("POST", stream_id, "resume") for _, stream_id in self.streams]
         responses += [Backend(cluster).admit(**request) for request in self.keyed_requests]
         # A backup has no stream of a deleted film, so its revocation may turn into an absence.
-        return [(grant.json["stream_id"], grant.json["start_s"]) if grant.status == 200 else None for grant in responses]
+        return [
+            (grant.json["stream_id"], grant.json["start_s"]) if grant.status == 200 else None for grant in responses
+        ]
 
 
 @pytest.mark.isolated
