@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.api_calls import list_account, list_group_nodes, list_replica_groups, wait_for_catalog
+from tests.support.api_calls import get_stream, list_account, list_group_nodes, list_replica_groups, wait_for_catalog
 from tests.support.backend import Backend
 from tests.support.etcd_faults import wipe_etcd
 from tests.support.fixture_types import MakeFilm, StartCluster
@@ -57,6 +57,41 @@ def test_paused_players_continue_their_version_or_get_an_error(
     # The lost cluster may have issued the next numbers after the backup.
     rebuilt.run("ingest", make_film(seed=2), "--title", "film", "--replace")
     assert get_title(rebuilt, "film")["version"] > title["version"] + 1000
+
+
+def test_paused_player_outside_its_home_group_continues_after_a_restore_and_a_loss_of_etcd(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    original = start_cluster(groups=2, group_size=3, spares=0)
+    original.run("ingest", make_film(), "--title", "film")
+    original.run("titles", "prepare", "film", "--replicas", 2)
+    window = original.run_json("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
+    link = sign_link(original, title="film", account="17")
+    stream_id = watch_film(original, "17", 10, "stopped").stream_id
+
+    def resume_in_other_group() -> LinkPlayback | None:
+        playback = open_link(original, link, stream_id=stream_id)
+        has_moved = get_stream(original, stream_id)["group"] != int(stream_id, 16) % 16384
+        playback.report_position(10, "paused" if has_moved else "stopped")
+        return playback if has_moved else None
+
+    playback = wait_until(resume_in_other_group, "the stream has left its home group")
+    segment, title = playback.fetch_required_file(SEGMENT), get_title(original, "film")
+    original.run("backup", tmp_path / "backup")
+    rebuilt = rebuild_cluster(start_cluster, original, groups=2)
+    rebuilt.run("restore", tmp_path / "backup")
+    wipe_etcd(rebuilt)
+    wait_for_catalog(rebuilt)
+    assert (get_title(rebuilt, "film"), rebuilt.run_json("titles", "window", "film")) == (title, window)
+    groups: set[int] = set()
+
+    def connect_gateway() -> bool:
+        groups.add(get_stream(rebuilt, watch_film(rebuilt, "19", 0, "stopped").stream_id)["group"])
+        return len(groups) == 2
+
+    wait_until(connect_gateway, "the gateway knows the nodes of both groups", 60)
+    playback.address = rebuilt.gateway_address
+    assert playback.fetch_required_file(SEGMENT) == segment
 
 
 def test_title_that_was_ingested_again_takes_the_positions_but_no_old_playback(
