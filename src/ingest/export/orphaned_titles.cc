@@ -118,6 +118,13 @@ Task<proto::ReplicaLocation> LocateReplica(RpcClient& client, const proto::Repli
   co_return location;
 }
 
+bool HasAllParts(const proto::TitleLocation& title) {
+  return std::ranges::all_of(ListCurrentParts(title.title()), [&title](uint32_t part) {
+    return std::ranges::any_of(title.replicas(),
+                               [part](const auto& location) { return GetPartIndex(location.replica()) == part; });
+  });
+}
+
 }  // namespace
 
 Task<std::vector<proto::TitleInfo>> RunOrphanedListing(const TitleContext& context) {
@@ -143,10 +150,11 @@ Task<proto::TitleLocation> LocateOrphanedTitle(const TitleContext& context, std:
     auto replica = co_await LocateReplica(context.nodes, marker.replica(), addresses);
     *title.add_replicas() = std::move(*replica);
   }
-  // The version's other renditions may be in groups that remain.
+  // The version's other renditions may be in groups that remain. A complete version there, such as a restored one, is
+  // no part of the orphaned title.
   const auto listed = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
   if (listed && listed->title().title_id() == title.title().title_id() &&
-      listed->title().version() == title.title().version()) {
+      listed->title().version() == title.title().version() && !(HasAllParts(*listed) && HasAllParts(title))) {
     title.mutable_replicas()->MergeFrom(listed->replicas());
   }
   co_return title;
