@@ -1394,6 +1394,7 @@ components:
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         track_replica_ids: {type: array, items: {type: string}, description: One for each track. The others are erased.}
         moved_track_ids: {type: array, items: {type: string}, description: "Listed tracks that move to the end of the revision, which makes one the default again."}
+        identity: {type: object, x-internal: true, description: "For a restore: the saved title id, version and track revisions."}
     GroupStorage:
       type: object
       properties:

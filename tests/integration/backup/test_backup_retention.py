@@ -26,6 +26,7 @@ from tests.support.polling import wait_until
 from tests.support.rebuilt_cluster import open_url, rebuild_cluster, sign_url
 
 S3_LOCATION = f"s3://{BUCKET}/library"
+SECOND_GROUP_CURSOR = 1 << 32
 
 
 @pytest.fixture
@@ -133,7 +134,7 @@ def test_stream_that_moves_into_a_scanned_group_is_saved_once(
     moved_id, has_moved = next(stream_id for stream_id, group in streams.items() if group == 1), threading.Event()
 
     def move_stream(request: ProxyRequest) -> None:
-        if request.path == "/v1/positions?cursor=4096" and not has_moved.is_set():
+        if request.path == f"/v1/positions?cursor={SECOND_GROUP_CURSOR}" and not has_moved.is_set():
             wait_until(lambda: watch_film(stream_id=moved_id)[1] == 0, "the stream is in group 0", 10, 0)
             has_moved.set()
 
