@@ -19,6 +19,8 @@ One function, `ListCopyChanges`, now says what happens next. The planner, the st
 
 Reading for the same mistake found two more. A move could choose a group with an incomplete copy as its target, which merges two copies into one. And the demand policy and a drain could each retire a copy in the same round, each counting on the other's; the count is now checked again in the transaction.
 
+A later seed of the simulator found a copy that retired while a track was being uploaded to it, which leaves a remainder with that one track. It now stays until the required copies serve the track.
+
 ## New versions
 
 | Option | Result |

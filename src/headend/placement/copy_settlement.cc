@@ -60,12 +60,17 @@ std::vector<CopyChange> SettleIncompleteCopies(const TitlePlacement& placement) 
   size_t kept_count = std::ranges::count_if(placement.copies(), [&](const TitleCopy& copy) {
     return is_always_kept(copy) && !IsDraining(placement, copy.group);
   });
+  const PartSet stored_parts = GetStoredParts(placement.title());
+  const size_t complete_count = CountCopyGroups(
+      placement.title(), [&](const TitleCopy& copy) { return copy.GetParts(IsServing) == stored_parts; });
   bool may_move = !IsCopyInProgress(placement);
   std::vector<CopyChange> changes;
   for (const TitleCopy& copy : placement.copies()) {
     if (!is_always_kept(copy)) {
       if (!is_largest_in_group(copy) || kept_count >= required_count) {
-        if (placement.CountSuccessors(copy) > 0) changes.push_back({.source = &copy});
+        // It may have a track that a kept copy has yet to fetch, as when it retired during that track's upload.
+        const bool is_needed = is_largest_in_group(copy) && complete_count < required_count;
+        if (!is_needed && placement.CountSuccessors(copy) > 0) changes.push_back({.source = &copy});
         continue;
       }
       if (!IsDraining(placement, copy.group)) ++kept_count;

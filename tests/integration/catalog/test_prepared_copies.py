@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from tests.support.api_calls import fail_nodes, list_group_nodes
+from tests.support.api_calls import count_replicas, fail_nodes, list_group_nodes
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_samples import AAC, H264, SUBTITLES, encode_media
@@ -118,14 +118,17 @@ def test_repeated_conversion_fails_until_the_nodes_have_stored_it(
 ) -> None:
     cluster = start_cluster(groups=3, group_size=3, spares=0, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
-    nodes = list_group_nodes(cluster, list_replicas(cluster, "film")[0]["group"])
+    old_group = list_replicas(cluster, "film")[0]["group"]
+    nodes: list[str] = []
 
-    def kill_old_group(data: bytes) -> bool:
-        if b"/publish" in data:
+    def kill_new_group(data: bytes) -> bool:
+        if b"/publish" in data and not nodes:
+            [group] = [group for group, count in count_replicas(cluster).items() if count and group != old_group]
+            nodes.extend(list_group_nodes(cluster, group))
             cluster.kill_processes(*nodes)
         return True
 
-    with spawn_cli_through_proxy(cluster, kill_old_group, "titles", "convert", "film") as conversion:
+    with spawn_cli_through_proxy(cluster, kill_new_group, "titles", "convert", "film") as conversion:
         wait_until(lambda: locate_film(cluster)["title"]["tracks"], "the conversion is in the catalog", 60)
         conversion.kill()
 
