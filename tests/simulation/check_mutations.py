@@ -221,6 +221,13 @@ MUTATIONS = [
         r"copy_search_ = FindMissingCopies\(\);",
         "",
         needs_position_faults=True,
+        other_edits=(
+            (
+                "src/node/positions/position_service.cc",
+                r"is_durable && !Has",
+                "is_durable && !report.is_closed && !Has",
+            ),
+        ),
     ),
     Mutation(
         "a group that cannot be fenced counts as fenced",
