@@ -72,3 +72,10 @@ The end of the drain would have needed no request, but an empty group can wait f
 ## Simulation
 
 `stripecast-simulate --positions` is a new workload, so that the seeds of the others keep their meaning.
+
+| Build | Failing seeds |
+|---|---|
+| The logic of 0.4.0 | 20 of 60: 15 stale positions from before a seek, 2 segments after a revocation, 1 wrong resume, 1 undone revocation and 1 omitted stream |
+| With the changes above | 1 of 200, [an older cycle of pointers](bugs/streams-pointer-cycle-after-abandonment.md); after its fix, 0 of 150 |
+| The same, if an unavailable origin counts as fenced | 1 of 50 |
+| The same, without a new owner's search for missing copies | 0 of 50. The nodes' list of changed streams also reports a player's stop, unless they restart. Without both, 3 of 30 |
