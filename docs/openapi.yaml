@@ -317,6 +317,7 @@ paths:
                 age_ms: {type: integer, description: As for an admission.}
                 audio: {type: string, description: "As for an admission. Without it, the stream keeps its choice."}
                 max_link_streams: {x-internal: true, type: integer, description: As for an admission.}
+                max_rendition: {x-internal: true, type: integer, description: The highest rendition that the gateway has capacity for.}
                 end_unix_s: {type: integer, description: "As for an admission. Without it, the stream keeps its end; 0 removes that."}
                 max_height: {type: integer, description: "As for an admission. Without it, the stream keeps its limit; 0 removes that."}
                 allow_stale_position:
@@ -376,6 +377,8 @@ paths:
                   type: object
                   description: Orders `position_s` among the viewer's reports. Without it, `position_s` is the latest.
                   properties: {epoch: {type: integer}, generation: {type: integer}, sequence: {type: integer}}
+                link_id: {x-internal: true, type: string, description: As for an admission.}
+                max_link_streams: {x-internal: true, type: integer, description: As for an admission. A gateway sends it for a stream that has stopped.}
                 has_no_reports:
                   x-internal: true
                   type: boolean
@@ -572,6 +575,8 @@ paths:
                 recent_refusal_count: *recent_count
                 capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
                 reserved_mbit: {type: number}
+                paused_mbit: &paused_mbit {type: number, description: The part of `reserved_mbit` whose players may send no request for minutes.}
+                taken_over_mbit: &taken_over_mbit {type: number, description: The sum of the reservations that this process has taken over from others.}
                 limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
                 machine: &server_machine {type: string, description: "The setting `machine`, or else the server's name."}
                 instance_id: &instance_id {type: string, description: Different for each start of the process.}
@@ -586,6 +591,10 @@ paths:
                   available_mbit:
                     type: number
                     description: What all gateways may still admit beside the reserve for the loss of one. Absent if no reserve applies.
+                  is_limit_known:
+                    type: boolean
+                    default: true
+                    description: If it is false, the head-end has just started, and the gateway keeps its previous limit.
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeGateway
@@ -1546,6 +1555,8 @@ components:
               recent_refusal_count: *recent_count
               capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
               reserved_mbit: {type: number}
+              paused_mbit: *paused_mbit
+              taken_over_mbit: *taken_over_mbit
               limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
               machine: *server_machine
               instance_id: *instance_id

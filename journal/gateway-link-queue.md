@@ -23,6 +23,25 @@ full length, and the response refunds what a range or gzip saves.
 
 The spare capacity is a second instance of the same queue, in front of the fetches. It replaces four rules for one account, and the separate turns of [bursts](gateway-bursts.md).
 
+## Results
+
+All runs had TLS and three cores of a host that other work saturated. "Large" has players of 4 Mbit/s at 1 Gbit/s. "Small" is `faults/full_gateway_fills_buffers.json`.
+
+| Run | Viewers | Stalled | Least slack | Start at p99 |
+|---|---|---|---|---|
+| Large, 0.4.0, seed 11 | 216 | 56 | -3.3 s | 5.1 s |
+| Large, first version, seeds 11, 12, 13 | 220, 194, 202 | 0 | 3.9, 3.9, 0.8 s | 1.1, 0.4, 2.9 s |
+| Large, final, seeds 13, 14, 15 | 203, 221, 194 | 0 | 3.8, 3.7, 3.9 s | 0.1, 0.3, 1.0 s |
+| Small, 0.4.0 | 156 | 64 | -2.2 s | 3.9 s |
+| Small, first version; the first run beside the one above | 158, 158 | 0 | 0.3, 3.3 s | 0.2, 0.2 s |
+| Small, all seek within 2 s: first version | 153 | 8 | -2.0 s | 4.2 s |
+| The same, with deadlines from the time of sending, and a credit of 40 ms instead of 100 | 154 | 7 | -2.1 s | 2.4 s |
+| The same, final | 153 | 0 | 0.4 s | 1.9 s |
+
+My guesses for the stalls after the burst were deadlines that were too early, and packet loss after a burst of credit. Neither removed them. The same viewers stalled in both runs, each after a short seek ahead:
+its request followed the aborted one, so the gateway assumed a buffer that the player had discarded. A gap or an aborted request now counts as a seek. A skip inside the buffer stays invisible, so the slack of a player that
+only keeps pace decays to 3 s, which lets it pass the standing queue of those that fill their buffers. The two changes were measured together.
+
 ## The reserve for a loss
 
 | Option for concurrent starts | Why not, or cost |

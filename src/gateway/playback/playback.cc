@@ -254,7 +254,7 @@ Task<> Playback::AwaitLinkTurn(const RequestScope& scope, const FilePlan& plan, 
   } else if (plan.units && plan.rendition != nullptr) {
     const Duration start_time = plan.rendition->timeline.GetStartTime(plan.first_unit);
     duration = plan.rendition->timeline.GetEndTime(plan.units->last) - start_time;
-    transfer.deadline = clock.ScheduleSegment(start_time, start_time + *duration, now);
+    transfer.deadline = clock.ScheduleSegment(start_time, start_time + *duration, now, scope.is_aborted);
     // The gateway sees only some of these players' requests. A loader asks it only as a last resort.
     if (delivery_ == proto::Ticket::CDN) transfer.deadline = now + PlayoutClock::kStartSlack;
     if (delivery_ == proto::Ticket::DIRECT) transfer.deadline = now;

@@ -177,9 +177,9 @@ Task<> SegmentReader::AwaitOriginTurn(const RequestScope& scope, const Read& rea
       continue;
     }
     if (start_time && *start_time <= now) co_return {};
+    const TimePoint wake_time = start_time ? *start_time : std::min(excess->retry_time(), now + kOriginRetryDelay);
     const Result<> woken =
-        co_await waiter_.Wait(scope, "the CDN's cache misses exceed the gateway's free capacity",
-                              start_time ? *start_time : std::min(excess->retry_time(), now + kOriginRetryDelay));
+        co_await waiter_.Wait(scope, "the CDN's cache misses exceed the gateway's free capacity", wake_time);
     if (!woken) co_return woken;
   }
 }

@@ -104,6 +104,29 @@ TEST(PlayoutClockTest, AWaitForTheFirstSegmentDelaysTheSecond) {
   EXPECT_EQ(clock.ScheduleSegment(2s, 4s, kStart + 3s), kStart + 5s);
 }
 
+TEST(PlayoutClockTest, ARequestAfterAnAbortedOneIsASeek) {
+  PlayoutClock clock;
+  const auto is_aborted = std::make_shared<std::atomic<bool>>(false);
+  clock.ScheduleSegment(0s, 12s, kStart, is_aborted);
+  *is_aborted = true;
+  EXPECT_EQ(clock.ScheduleSegment(12s, 14s, kStart), kStart + PlayoutClock::kStartSlack);
+}
+
+TEST(PlayoutClockTest, APlayerWithAFullBufferPassesOneThatFillsItsBuffer) {
+  const auto get_final_slack = [](Duration request_interval) {
+    PlayoutClock clock;
+    clock.ScheduleSegment(0s, 30s, kStart);
+    Duration slack{};
+    for (int index = 0; index < 100; ++index) {
+      const TimePoint now = kStart + (index * request_interval);
+      slack = clock.ScheduleSegment(30s + (index * 2s), 32s + (index * 2s), now) - now;
+    }
+    return slack;
+  };
+  EXPECT_EQ(get_final_slack(2s), PlayoutClock::kStartSlack);
+  EXPECT_EQ(get_final_slack(1850ms), PlayoutClock::kMaxSlack);
+}
+
 // Players that fill buffers of 30 s without any other limit take all reservations within 15 s, and then all seek.
 TEST(LinkQueueTest, PlayersOfAFullGatewayNeitherStallNorExceedItsGoodput) {
   struct Player {

@@ -79,7 +79,7 @@ def test_ended_playbacks_count_toward_the_url_limit(start_cluster: StartCluster,
     ended = HlsClient(cluster, url)
     ended.report_position(0, "stopped")
     wait_until(lambda: count_reservations(cluster) == [0], "the reservation has ended")
-    other = HlsClient(cluster, url.replace(*cluster.gateway_urls))
+    other = HlsClient(cluster, url.replace(cluster.gateway_url, cluster.gateway_urls[1]))
     response = ended.send_request("position", {"position_s": 1, "state": "playing"})
     assert response.status == 503 and "which is its limit" in response.json["error"]["message"]
     other.report_position(0, "stopped")
