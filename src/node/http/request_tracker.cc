@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/push/excess_forecast.h"
+#include "protocol/deadlines.h"
 
 namespace stripecast {
 namespace {
@@ -47,11 +48,9 @@ RequestTracker::Decision RequestTracker::RecordRequest(const Request& request) {
   TimePoint phase = now + request.deadline.value_or(0s) - playhead;
   const bool is_next_unit =
       position && request.deadline && playhead > position->replica->manifest.timeline.GetStartTime(position->unit);
-  const bool is_continuation = is_next_unit && phase >= position->phase - kPhaseTolerance;
-  const bool has_same_phase = is_continuation && phase <= position->phase + kPhaseTolerance;
+  const bool has_same_phase = is_next_unit && std::chrono::abs(phase - position->phase) <= kPhaseTolerance;
 
-  Decision decision;
-  if (request.is_from_player && !is_continuation) decision.min_arrival_time = ChargeJump(request, follower);
+  Decision decision = request.is_from_player ? RecordPlayerRequest(request, playhead, phase, follower) : Decision();
   if (!position || position->replica != request.replica) position.emplace(context_, request);
   if (position->crowd_member && decision.min_arrival_time != TimePoint::max()) {
     if (request.deadline) {
@@ -65,6 +64,30 @@ RequestTracker::Decision RequestTracker::RecordRequest(const Request& request) {
   position->unit = request.unit;
   position->phase = phase;
   return decision;
+}
+
+void RequestTracker::RecordFailure(const Request& request) {
+  const auto follower = followers_.find({StreamId{request.ticket.stream_id()}, request.is_video});
+  if (!request.is_from_player || request.deadline || follower == followers_.end()) return;
+  std::optional<PlayerRequest>& previous = follower->second.player_request;
+  if (previous && previous->playhead == request.replica->manifest.timeline.GetStartTime(request.unit))
+    previous->is_failed_start = true;
+}
+
+RequestTracker::Decision RequestTracker::RecordPlayerRequest(const Request& request, Duration playhead, TimePoint phase,
+                                                             Follower& follower) const {
+  const TimePoint now = loop_.Now();
+  std::optional<PlayerRequest>& previous = follower.player_request;
+  if (previous && previous->is_failed_start && !request.deadline && playhead == previous->playhead &&
+      now < previous->first_arrival_time + kMaxStartupWait) {
+    previous->is_failed_start = false;
+    return {.min_arrival_time = previous->min_arrival_time, .first_arrival_time = previous->first_arrival_time};
+  }
+  const bool is_continuation =
+      previous && request.deadline && playhead > previous->playhead && phase >= previous->phase - kPhaseTolerance;
+  const TimePoint min_arrival_time = is_continuation ? TimePoint() : ChargeJump(request, follower);
+  previous = {.playhead = playhead, .phase = phase, .first_arrival_time = now, .min_arrival_time = min_arrival_time};
+  return {.min_arrival_time = min_arrival_time};
 }
 
 TimePoint RequestTracker::ChargeJump(const Request& request, Follower& follower) const {

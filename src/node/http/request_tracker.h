@@ -29,6 +29,8 @@ class RequestTracker {
   struct Decision {
     // The request is scheduled as if it had arrived no earlier. TimePoint::max() leaves it only spare capacity.
     TimePoint min_arrival_time;
+    // Set if the request repeats a start that has failed at this node: the arrival of that one, whose rank it keeps.
+    std::optional<TimePoint> first_arrival_time;
     // For how long the player should withhold the first segment of a start or seek, so that its crowd is spread.
     Duration start_delay{};
     // Set if admission should learn the phase; see PositionReport::new_phase.
@@ -40,6 +42,8 @@ class RequestTracker {
 
   // `request.unit` exists, and the node holds a slot.
   Decision RecordRequest(const Request& request);
+  // Call if the node fails a recorded `request` before its response has begun.
+  void RecordFailure(const Request& request);
   // Returns the description of an interleaved `replica`. It is parsed once while a followed stream uses the replica.
   Result<std::shared_ptr<const RenditionMedia>> GetMedia(const ReplicaHandle& replica);
   // See proto::DeliveryStatus::excess_mbit. The result may be a few seconds old.
@@ -57,6 +61,16 @@ class RequestTracker {
     std::optional<StartPacer::Member> crowd_member;  // For a player's video.
   };
 
+  // What a player itself has last requested. The Position also follows a gateway, which fetches ahead for a player
+  // that has asked it for one unit. The player's own request for such a unit is no jump.
+  struct PlayerRequest {
+    Duration playhead{};
+    TimePoint phase;
+    TimePoint first_arrival_time;
+    TimePoint min_arrival_time;
+    bool is_failed_start = false;
+  };
+
   using FollowerKey = std::pair<StreamId, bool>;  // The stream and Request::is_video.
 
   // A stream's video, or its other tracks.
@@ -65,9 +79,12 @@ class RequestTracker {
     TimePoint jump_end_time;  // When the unit of the last jump would have played.
     TimePoint expiry_time;
     std::optional<Position> position;
+    std::optional<PlayerRequest> player_request;
   };
 
-  // Charges a request that does not continue from the follower's position, and returns its min_arrival_time.
+  // Returns a decision with the two arrival times.
+  Decision RecordPlayerRequest(const Request& request, Duration playhead, TimePoint phase, Follower& follower) const;
+  // Charges a request that does not continue from the player's previous one, and returns its min_arrival_time.
   TimePoint ChargeJump(const Request& request, Follower& follower) const;
   void ExpireFollowers();
 

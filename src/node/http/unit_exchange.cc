@@ -184,14 +184,18 @@ Result<> UnitExchange::LoadPackager(const ReplicaHandle& replica) {
   return {};
 }
 
+RequestTracker::Request UnitExchange::MakeTrackerRequest(const ReplicaHandle& replica) const {
+  return {.ticket = ticket_,
+          .replica = replica,
+          .unit = request_.unit,
+          .is_video = is_video_,
+          .deadline = request_.deadline,
+          .is_from_player = peer_.requester == Requester::kPlayer};
+}
+
 void UnitExchange::RecordRequest(const ReplicaHandle& replica) {
-  const RequestTracker::Decision decision =
-      peer_.context.tracker.RecordRequest({.ticket = ticket_,
-                                           .replica = replica,
-                                           .unit = request_.unit,
-                                           .is_video = is_video_,
-                                           .deadline = request_.deadline,
-                                           .is_from_player = peer_.requester == Requester::kPlayer});
+  const RequestTracker::Decision decision = peer_.context.tracker.RecordRequest(MakeTrackerRequest(replica));
+  urgency_.arrival_time = decision.first_arrival_time.value_or(urgency_.arrival_time);
   if (request_.deadline && decision.min_arrival_time != TimePoint::max()) {
     urgency_.min_deadline = decision.min_arrival_time + kMinRequestDeadline;
   } else {
@@ -270,7 +274,10 @@ void UnitExchange::SendSlice(Buffer slice) {
 
 void UnitExchange::Fail(const Error& error) {
   if (state_ == State::kSending) peer_.responder.Abort(error);
-  if (state_ == State::kPreparing) peer_.responder.SendError(error);
+  if (state_ == State::kPreparing) {
+    if (stream_ && !is_head_request_) peer_.context.tracker.RecordFailure(MakeTrackerRequest(stream_->replica));
+    peer_.responder.SendError(error);
+  }
   Complete();
 }
 

@@ -61,6 +61,7 @@ class UnitExchange {
   // Returns who sends the unit within the reservation, given the avoided slots.
   [[nodiscard]] Result<UnitPlan> PlanUnit(const ReplicaLayout& replica) const;
   Result<> LoadPackager(const ReplicaHandle& replica);
+  [[nodiscard]] RequestTracker::Request MakeTrackerRequest(const ReplicaHandle& replica) const;
   void RecordRequest(const ReplicaHandle& replica);
   // Sets the length and the range of `head_`. If the range is empty, it answers the request and returns nullopt.
   std::optional<BodyRange> ResolveRange(size_t unit_length);

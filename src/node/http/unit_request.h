@@ -9,12 +9,9 @@
 #include "io/http/byte_range.h"
 #include "node/scheduling/priority.h"
 #include "packaging/track_name.h"
+#include "protocol/deadlines.h"
 
 namespace stripecast {
-
-// The least time that a pushed unit has from its release to its playback. Nodes take a deadline that they cannot meet
-// for an overload, and then refuse and shed other streams, so no request gets an earlier one.
-constexpr Duration kMinRequestDeadline = 3s;
 
 // GET /units/TICKET/TRACK/UNIT?deadline_ms=&avoid=; see docs/unit-requests.md.
 struct UnitRequest {

@@ -61,8 +61,8 @@ TEST(RequestUrgencyTest, AUnitBeyondTheBufferGetsOnlySpareCapacityUntilItFits) {
   EXPECT_EQ(urgency.GetPriority(kArrival + 24s), Priority(WorkClass::kScheduled, kArrival + 30s, 7));
 }
 
-TEST(RequestUrgencyTest, NoRequestIsDueEarlierThanAPushedUnit) {
-  EXPECT_EQ(RequestUrgency(kArrival, 0s).GetPriority(kArrival), Priority(WorkClass::kScheduled, kArrival + 3s));
+TEST(RequestUrgencyTest, NoRequestIsDueEarlierThanASecondUnit) {
+  EXPECT_EQ(RequestUrgency(kArrival, 0s).GetPriority(kArrival), Priority(WorkClass::kScheduled, kArrival + 2s));
 }
 
 TEST(RequestUrgencyTest, ARequestWithoutADeadlineIsAStartOnceItsDemotionHasEnded) {

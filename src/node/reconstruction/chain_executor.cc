@@ -4,14 +4,13 @@
 
 #include "erasure/piece_info.h"
 #include "node/reconstruction/chain_plan.h"
+#include "protocol/deadlines.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
 namespace {
 
-// Failures are reported explicitly; these timeouts only release what a lost message leaves behind.
-constexpr Duration kViewerHopTimeout = 6s;
-constexpr Duration kSpareCapacityHopTimeout = 20s;
+// See kScheduledChainTimeout.
 constexpr Duration kBackgroundHopTimeout = 60s;
 // A connection that its receiver has closed fails within this time, even if the reset is lost.
 constexpr Duration kSentPartialMemory = 2s;
@@ -20,7 +19,7 @@ constexpr Duration kPartialLeadTime = 200ms;
 
 Duration GetHopTimeout(WorkClass work_class) {
   if (work_class >= WorkClass::kRebuild) return kBackgroundHopTimeout;
-  return work_class >= WorkClass::kDeferred ? kSpareCapacityHopTimeout : kViewerHopTimeout;
+  return work_class == WorkClass::kScheduled ? kScheduledChainTimeout : kUnscheduledChainTimeout;
 }
 
 // Each slice costs a system call and a wakeup in both hops, so a fast link gets longer ones of the same duration.
@@ -237,7 +236,7 @@ ChainExecutor::Hop& ChainExecutor::GetOrCreateHop(ChainId id) {
     hop.id = id;
     hop.start_time = loop_.Now();
     hop.timer = loop_.CreateTimer([this, &hop] { FailHop(hop, {ErrorCode::kUnavailable, "the chain timed out"}); });
-    hop.timer->StartAfter(kViewerHopTimeout);
+    hop.timer->StartAfter(kScheduledChainTimeout);
   }
   return hop;
 }

@@ -290,6 +290,69 @@ INSTANTIATE_TEST_SUITE_P(Loads, GreedyStreamTest,
                          testing::Values(std::tuple(4, 1, "deadline_ms=0"), std::tuple(5, 1, "deadline_ms=0"),
                                          std::tuple(4, 4, "deadline_ms=0"), std::tuple(4, 4, "")));
 
+// A stream seeks to unit 0, which it requests from the node that has the parity, while other seeks fill that node.
+class QueuedSeekTest : public UnitServiceTest {
+ protected:
+  void AdmitStreams(int other_count) {
+    grant_ = AdmitStream();
+    const StripeMap map{ErasureScheme(8), ReadUnverifiedTicket(grant_.ticket)->seed(), kUnitCount};
+    alternate_ = map.GetSlot(PieceId::ForParity(0));
+    for (int index = 0; index < other_count; ++index) {
+      other_grants_.push_back(AwaitGrant([&](auto done) {
+        api_.AdmitStream({.title = "film", .start_time = 2s * (index % kUnitCount), .adaptivity = kDirect}, done);
+      }));
+      world_.RunFor(200ms);
+    }
+  }
+  void QueueOtherSeeks(SlotIndex slot) {
+    UnitIndex unit = 0;
+    while (GetHolder(grant_, unit) != slot) ++unit;
+    for (const StreamGrant& grant : other_grants_) SendRequest(grant, slot, unit, "", [](const auto&) {});
+    world_.RunFor(300ms);  // The hops of a chain rank 200 ms before its request.
+  }
+  // Returns the status and the time until the response.
+  std::pair<unsigned, Duration> FetchReconstruction(std::string_view deadline_query = "") {
+    const TimePoint start_time = world_.Now();
+    const std::string query = fmt::format("{}&avoid={}", deadline_query, GetSlotBit(GetHolder(grant_, 0)));
+    const auto response = world_.Await<HttpResponse>([&](auto done) { SendRequest(grant_, alternate_, 0, query, done); });
+    return {response.value().status, world_.Now() - start_time};
+  }
+
+  StreamGrant grant_;
+  SlotIndex alternate_ = 0;
+  std::vector<StreamGrant> other_grants_;
+};
+
+TEST_F(QueuedSeekTest, AChainWaitsForItsTurn) {
+  AdmitStreams(34);
+  QueueOtherSeeks(GetHolder(grant_, 1));
+  const auto [status, wait] = FetchReconstruction();
+  EXPECT_EQ(status, 200);
+  EXPECT_GT(wait, 6s);
+}
+
+TEST_F(QueuedSeekTest, ASeekKeepsItsRankThroughRetries) {
+  AdmitStreams(16);
+  SimulatedServer& input = GetNode(GetHolder(grant_, 1));
+  input.Kill();
+  // That is more than the jumps that a stream may make at once.
+  for (int index = 0; index < 4; ++index) ASSERT_EQ(FetchReconstruction().first, 503);
+  input.Start();
+  world_.RunFor(4s);
+  QueueOtherSeeks(alternate_);
+  const auto [status, wait] = FetchReconstruction();
+  EXPECT_EQ(status, 200);
+  EXPECT_LT(wait, 1s) << "the other seeks take 3 s";
+}
+
+TEST_F(QueuedSeekTest, AFailoverArrivesBeforeItsUnitPlays) {
+  AdmitStreams(16);
+  QueueOtherSeeks(alternate_);
+  const auto [status, wait] = FetchReconstruction("deadline_ms=1400");
+  EXPECT_EQ(status, 200);
+  EXPECT_LT(wait, 1400ms);
+}
+
 TEST_F(UnitServiceTest, OnlyATicketForDirectDeliveryIsServed) {
   for (const Adaptivity& adaptivity : {Adaptivity(), Adaptivity{.is_adaptive = true}}) {
     const StreamGrant grant =

@@ -1,13 +1,11 @@
 #pragma once
 
 #include "base/ids.h"
+#include "protocol/deadlines.h"
 #include "tools/load/http/http_exchange.h"
 
 // The rules of web/loader/transfer_policy.ts, which has their reasons. Change both together.
 namespace stripecast {
-
-constexpr Duration kSilenceTimeout = 750ms;
-constexpr Duration kFailoverSlack = 1400ms;
 
 struct Source {
   enum class Role : uint8_t { kHolder, kAlternate, kGateway };
