@@ -28,5 +28,6 @@ Real processes with TLS on three cores of a host with a load of 110 to 250, one 
 | None | 90 | 23, 12.7 s | not run |
 | A least deadline of 2 s, and 20 s for a start's chain | 0 | 2, 7.7 s | 3, 9.9 s |
 | Jumps count only the player's requests, and a retry keeps its rank | not run | not run | 4, 10.9 s; no underrun, all four are waits over 10 s |
+| A gateway fetches nothing ahead for a loader | not run | 2, 8.0 s; both are waits of under 11 s | 0, 7.6 s |
 
 Only a start that the node itself has failed keeps its rank. If a cancelled or a concurrent request did, a client could hold the head of the queue for free. The loader does not need more, since it keeps its oldest request open.

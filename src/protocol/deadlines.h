@@ -11,8 +11,8 @@ constexpr Duration kSilenceTimeout = 750ms;
 constexpr Duration kFailoverSlack = 1400ms;
 
 // Nodes take a deadline that they cannot meet for an overload, and then refuse and shed other streams, so no request
-// gets an earlier one. Starts and seeks may delay a unit until `slack_guard_s` before its deadline. So an urgent request
-// waits for up to the difference of the two, which must fit in a loader's failover.
+// gets an earlier one. Starts and seeks may delay a unit until `slack_guard_s` before its deadline. So an urgent
+// request waits for up to the difference of the two, which must fit in a loader's failover.
 constexpr Duration kMinRequestDeadline = 2s;
 
 // A longer wait for the first frame of a start or seek counts as a stall.

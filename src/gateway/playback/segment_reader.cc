@@ -17,7 +17,7 @@ constexpr Duration kMaxSeekLeadDelay = 3s;
 constexpr Duration kSeekDebounceDelay = 150ms;
 // Audio that leads by more would leave too much video waiting in the cache.
 constexpr UnitIndex kMaxAudioLead = 16;
-// From a cache miss to its deadline: the least that nodes accept, and what a pushed unit has.
+// From a cache miss to its deadline: the least and the usual time that a pushed unit has.
 constexpr Duration kAwaitedUnitSlack = 3s;
 constexpr Duration kPrefetchSlack = 4s;
 // Nodes use only spare capacity for a unit that is due after a viewer's buffer, and a fetch times out before this one
@@ -88,6 +88,12 @@ SegmentReader::Read SegmentReader::PlanRead(PlaybackMedia& media, FilePlan& plan
     if (plan.first_unit >= video_units_->last + 1) read.use = UnitUse::kPending;
   }
 
+  // A loader asks a gateway only for a unit that is late, and takes the next ones from the nodes again. If the nodes
+  // are merely busy, further fetches would delay the units of all other seeks.
+  if (!is_download_ && reserved_share_ < 1) {
+    read.awaited_end_unit = read.prefetch_end_unit = read.end_unit;
+    return read;
+  }
   // A player that has come from another gateway has a buffer, so only a later seek waits for the following units.
   const bool needs_lead = read.is_seek && plan.is_video && cursor;
   read.awaited_end_unit = std::min(read.end_unit + (needs_lead ? kSeekLeadUnitCount : 0), timeline.unit_count());

@@ -314,7 +314,8 @@ class QueuedSeekTest : public UnitServiceTest {
   std::pair<unsigned, Duration> FetchReconstruction(std::string_view deadline_query = "") {
     const TimePoint start_time = world_.Now();
     const std::string query = fmt::format("{}&avoid={}", deadline_query, GetSlotBit(GetHolder(grant_, 0)));
-    const auto response = world_.Await<HttpResponse>([&](auto done) { SendRequest(grant_, alternate_, 0, query, done); });
+    const auto response =
+        world_.Await<HttpResponse>([&](auto done) { SendRequest(grant_, alternate_, 0, query, done); });
     return {response.value().status, world_.Now() - start_time};
   }
 
