@@ -198,14 +198,14 @@ TEST_F(GatewayTest, EstimatesKeepTheirOrderAcrossGatewaysWithWrongClocks) {
 
 TEST_F(GatewayTest, HeadRequestsDoNotExtendAReservation) {
   const proto::PlaybackClaims claims = StartPlayback(gateway_, "film").value();
-  for (int segment = 0; segment < 10; ++segment) {
+  for (int segment = 0; segment < 50; ++segment) {
     EXPECT_TRUE(world_.Await<Playback::File>([&](auto done) {
       gateway_.playbacks.GetPlayback(claims).InspectFile(fmt::format("0/0/{}.m4s", segment), claims,
                                                          MakeOpenConnection(), done);
     }));
-    world_.RunFor(2s);
   }
-  world_.RunFor(40s);  // The nodes count the last fetch as a connection for 30 s. Downloads would hold for 60 s.
+  // The last fetch keeps the reservation for 40 s at the nodes. Downloads of these segments would keep it for 160 s.
+  world_.RunFor(50s);
   EXPECT_EQ(LookUpStream(claims).state(), "stopped");
 }
 
