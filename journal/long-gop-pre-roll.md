@@ -19,6 +19,9 @@ The seek is now the element's own. So the latest seek wins, the controls stay, a
 and no seek has left the consecutive delivered segments since. At such a seek, dash.js resets the parser and Shaka Player empties the buffer. A needless pre-roll costs only time, so doubt counts as a break.
 Whether a segment starts with a keyframe is read from its bytes, since `long_gops` unites all renditions.
 
+**Shaka Player with HLS** still lost the segment after a pre-roll in random seeks. It compares each segment's first decode time with the playlist, so the 20 ms look like a drift to it.
+The adapter turns that comparison off for titles with long GOPs.
+
 **A wrong premise of the old design.** It played through the GOP "so that the browser never has to hold a whole GOP". But a browser evicts only whole GOPs, and the page itself kept a back buffer of the longest one.
 
 **Cost.**

@@ -46,7 +46,7 @@ def seek_page(page: LoaderPage, target_s: float) -> None:
     page.evaluate_script(f"window.timeBeforeSeek = video.currentTime, log.frames = [], video.currentTime = {target_s}")
 
 
-@pytest.mark.parametrize("library", LIBRARIES)
+@pytest.mark.parametrize("library", [*LIBRARIES, "shaka_hls"])
 @pytest.mark.parametrize(("file_name", "b_frame_count"), [("film.mp4", 3), ("film.ts", 0)])
 def test_resume_and_seeks_land_on_their_target(
     start_cluster: StartCluster, page: LoaderPage, tmp_path: Path, library: str, file_name: str, b_frame_count: int

@@ -56,6 +56,18 @@ def test_names_the_window_of_a_closed_title(cluster: LocalCluster, browser: WebD
     page.wait_for_progress()
     cluster.run("titles", "window", TITLE, "--until", "2020-06-01T00:00:00Z")
     page.wait_for_message("The title was available until")
+    assert page.evaluate_script("messages.innerText").split()[-6:] == "provider whether it will return. Close".split()
+
+
+def test_link_of_a_title_before_its_window_names_the_next_step(
+    cluster: LocalCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster.run("ingest", make_film(10), "--title", "film")
+    url = issue_url(cluster, "--page", "film")
+    cluster.run("titles", "window", "film", "--from", "2999-06-01T00:00:00Z")
+    browser.get(url)
+    text: str = wait_until(lambda: browser.execute_script("return messages.innerText"), "the page shows a message")
+    assert text.startswith("The title is not available before") and text.endswith("Come back then.")
 
 
 def test_failed_and_repeated_clicks_keep_one_playback(

@@ -1,4 +1,5 @@
 import { getErrorStatus } from "./http_error.js";
+import { loadLibraryFile } from "./library_request.js";
 import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 import { sampleProgress } from "./progress_sampler.js";
@@ -47,7 +48,7 @@ function startRequest(playback: Playback, { url, responseType, customData }: Req
     Object.assign(response, { url, headers: {}, ...fields });
     customData.onloadend?.();
   };
-  playback.loadFile(url, controller.signal, onProgress).then(
+  loadLibraryFile(playback, url, controller.signal, onProgress).then(
     (data) =>
       finishRequest({ status: 200, data: responseType === "arraybuffer" ? data : new TextDecoder().decode(data) }),
     (error: unknown) => finishRequest({ status: getErrorStatus(error), statusText: String(error) }),

@@ -1,9 +1,17 @@
+import { Deadline } from "./deadline.js";
 import type { GatewayClient } from "./gateway_client.js";
 import { createAbortError } from "./http_error.js";
 import type { PreRollLoader } from "./long_gops.js";
 import { NodeHealth } from "./node_health.js";
 import { findSegment, getSegment, type Segment, type SegmentMap } from "./segment_map.js";
-import { canSurviveFailover, decideUrgency, MAX_WITHHOLDING_MS, type Playhead, reviseLead } from "./startup_policy.js";
+import {
+  canSurviveFailover,
+  decideUrgency,
+  MAX_WITHHOLDING_MS,
+  measureLeadMs,
+  type Playhead,
+  reviseLead,
+} from "./startup_policy.js";
 import { TrackClient } from "./track_client.js";
 import { joinChunks, type Progress } from "./transfer.js";
 
@@ -21,23 +29,26 @@ class SegmentDownload {
   progress: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
   onProgress: () => void = () => undefined;
   onFailover: () => void = () => undefined;
+  private readonly deadline: Deadline;
   private fetchController = new AbortController();
 
   constructor(
     readonly track: TrackClient,
     readonly segment: Segment,
-    private deadlineMs: number | null,
+    deadlineMs: number | null,
   ) {
+    this.deadline = new Deadline(deadlineMs);
     this.controller.signal.addEventListener("abort", () => this.fetchController.abort());
     this.result = this.fetchSegment();
   }
 
-  /** Starts again if the segment is now due much earlier. */
+  /** An earlier deadline advances the failover. The download starts again only if the node must learn of it too. */
   reviseDeadline(playhead: Playhead): void {
-    const leadMs = reviseLead(this.segment, playhead, (this.deadlineMs ?? 0) - performance.now());
-    if (leadMs === null) return;
-    this.deadlineMs = performance.now() + leadMs;
-    this.fetchController.abort();
+    if (this.segment.endSeconds <= playhead.seconds) return;
+    const nowMs = performance.now();
+    const needsRestart = reviseLead(this.segment, playhead, (this.deadline.timeMs ?? 0) - nowMs) !== null;
+    if (needsRestart) this.fetchController.abort();
+    this.deadline.advanceTo(nowMs + measureLeadMs(this.segment, playhead));
   }
 
   private async fetchSegment(): Promise<ArrayBuffer> {
@@ -49,7 +60,7 @@ class SegmentDownload {
     for (;;) {
       const { signal } = (this.fetchController = new AbortController());
       try {
-        return await this.track.fetchSegment(this.segment, { deadlineMs: this.deadlineMs, signal, ...listeners });
+        return await this.track.fetchSegment(this.segment, { deadline: this.deadline, signal, ...listeners });
       } catch (error) {
         if (!signal.aborted || this.controller.signal.aborted) throw error;
       }
@@ -110,7 +121,8 @@ export class FileLoader {
 
   /** Call it after a seek or a change of speed. */
   reviseDeadlines(): void {
-    this.downloads.forEach((download) => download.reviseDeadline(this.getPlayhead()));
+    for (const download of [...this.downloads, ...this.prefetches.values()])
+      download.reviseDeadline(this.getPlayhead());
   }
 
   private openTrack(directory: string): Promise<TrackClient> {

@@ -1,11 +1,13 @@
-import { HttpError, readHttpError } from "./http_error.js";
+import { Deadline } from "./deadline.js";
+import { HttpError, isFinalStatus, readHttpError } from "./http_error.js";
 import { type RequestSource, runTransfer, type TransferRequest, type TransferResult } from "./transfer.js";
 import { DownlinkEstimate } from "./transfer_policy.js";
 
 /** The wait for an admission before the next gateway is asked, and the wait for the last gateway. */
 const OPEN_TIMEOUT_MS = 2000;
 const LAST_OPEN_TIMEOUT_MS = 15000;
-const RETRIED_STATUSES = [408, 409, 429];
+/** A request that cannot fail over goes to this many gateways at once. */
+const MAX_BROADCAST_COUNT = 3;
 
 /** The response of `POST /links/TOKEN/playbacks`. */
 export interface PlaybackInfo {
@@ -98,19 +100,20 @@ export class GatewayClient {
     this.gateways = [...this.gateways.filter((other) => other !== server), server];
   }
 
-  /** Returns whether another attempt, at any gateway, would get the same error. */
-  isFinalError({ status }: Response): boolean {
-    return status <= 500 && !RETRIED_STATUSES.includes(status);
+  /** Posts `body`, which must be safe to repeat, for a page that will be gone before any response or failure. */
+  broadcastBody(path: string, body: string): void {
+    for (const source of this.listSources(path).slice(0, MAX_BROADCAST_COUNT))
+      fetch(source.getUrl(), { method: "POST", body, keepalive: true }).catch(() => undefined);
   }
 
   fetchFile(path: string, options: Partial<TransferRequest> & { signal: AbortSignal }): Promise<TransferResult> {
     return runTransfer({
-      deadlineMs: null,
+      deadline: new Deadline(null),
       expectedLength: 0,
       downlinkBytesPerMs: this.downlink.getBytesPerMs(),
       isResumable: false,
       listSources: () => this.listSources(path),
-      handleResponse: (_source, response) => this.isFinalError(response),
+      handleResponse: (_source, response) => isFinalStatus(response.status),
       onSuspected: (source) => this.avoidGateway(source.server),
       ...options,
     });

@@ -1,5 +1,6 @@
 import type { FileProgress } from "./file_loader.js";
 import { getErrorStatus } from "./http_error.js";
+import { loadLibraryFile } from "./library_request.js";
 import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 
@@ -106,7 +107,7 @@ export function createHlsLoader<LoaderClass>(
         progress = latest;
         updateStats();
       };
-      playback.loadFile(context.url, this.controller.signal, handleProgress).then(handleData, handleError);
+      loadLibraryFile(playback, context.url, this.controller.signal, handleProgress).then(handleData, handleError);
     }
 
     abort(): void {

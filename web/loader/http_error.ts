@@ -1,3 +1,5 @@
+const RETRIED_STATUSES = [408, 409, 429];
+
 /** An error response of a gateway. */
 export class HttpError extends Error {
   constructor(
@@ -21,6 +23,11 @@ export async function readHttpError(response: Response): Promise<HttpError> {
 /** Returns the HTTP status of `error`, or 0 if no response has caused it. */
 export function getErrorStatus(error: unknown): number {
   return error instanceof HttpError ? error.status : 0;
+}
+
+/** Returns whether another attempt, at any gateway, would get the same error status. */
+export function isFinalStatus(status: number): boolean {
+  return status <= 500 && !RETRIED_STATUSES.includes(status);
 }
 
 export function createAbortError(): DOMException {

@@ -1,6 +1,6 @@
 import { FileLoader, type ProgressListener } from "./file_loader.js";
 import { GatewayClient, type PlaybackInfo } from "./gateway_client.js";
-import { getErrorStatus, type HttpError } from "./http_error.js";
+import { createAbortError, getErrorStatus, type HttpError } from "./http_error.js";
 import { PreRollLoader } from "./long_gops.js";
 import {
   addListener,
@@ -43,6 +43,19 @@ function delayPeriod(manifest: ArrayBuffer, seconds: number): ArrayBuffer {
   return new TextEncoder().encode(text).buffer;
 }
 
+/** Runs `operation` with a signal that any of `signals` aborts. ES2019 browsers lack `AbortSignal.any`. */
+async function runUntilAbort<T>(signals: AbortSignal[], operation: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  if (signals.some((signal) => signal.aborted)) throw createAbortError();
+  const controller = new AbortController();
+  const abort = (): void => controller.abort();
+  for (const signal of signals) signal.addEventListener("abort", abort);
+  try {
+    return await operation(controller.signal);
+  } finally {
+    for (const signal of signals) signal.removeEventListener("abort", abort);
+  }
+}
+
 /** One admitted playback. Pass it to the adapter of a streaming library. */
 export class Playback {
   readonly streamId: string;
@@ -56,7 +69,10 @@ export class Playback {
   private readonly files: FileLoader;
   private readonly preRolls = new PreRollLoader();
   private readonly tracker: PlayheadTracker;
+  /** Aborted only by `close`. After another end, a library's requests get the gateway's reason. */
+  private readonly closure = new AbortController();
   private reportSequence = 0;
+  private isPageHidden = false;
 
   /** Use `openPlayback`. */
   constructor(
@@ -77,6 +93,11 @@ export class Playback {
     addListener(options.video, ["emptied"], this.signal, () => this.preRolls.reset());
     this.tracker = new PlayheadTracker(options.video, this.positionSeconds, this.signal);
     addListener(options.video, ["seeking", "ratechange"], this.signal, () => this.files.reviseDeadlines());
+    if (typeof window !== "undefined") {
+      // The application's own listeners run later, so that their reports are broadcast too.
+      const handleEvent = ({ type }: Event): void => this.handlePageTransition(type);
+      addListener(window, ["pagehide", "pageshow"], this.signal, handleEvent, { capture: true });
+    }
     if (options.reportsPosition === false) return;
     const sendReport = this.sendReport.bind(this);
     const findUnitEnd = this.files.findUnitEnd.bind(this.files);
@@ -88,12 +109,16 @@ export class Playback {
       this.handleReportFailure.bind(this),
       this.signal,
     );
-    if (typeof window !== "undefined") addListener(window, ["pagehide"], this.signal, () => void this.reportStop());
   }
 
   /** Aborted when the playback is closed or has been ended. */
   get signal(): AbortSignal {
     return this.lifetime.signal;
+  }
+
+  /** True after `close`. */
+  get isClosed(): boolean {
+    return this.closure.signal.aborted;
   }
 
   /** Grows while a start or seek inside a long GOP loads the earlier segments of that GOP, and the element must wait. */
@@ -108,7 +133,8 @@ export class Playback {
 
   /**
    * Requires `hasFile(url)`. It repeats failed requests itself, and rejects with an HttpError if a gateway's error is
-   * final, or after 30 s without a byte.
+   * final, or after 30 s without a byte. After `close`, it rejects as if aborted: a request would admit the
+   * stream again.
    */
   async loadFile(
     url: string,
@@ -116,7 +142,9 @@ export class Playback {
     onProgress: ProgressListener = () => undefined,
   ): Promise<ArrayBuffer> {
     const path = url.slice(this.url.length).replace(/[?#].*/, "");
-    const data = await this.files.loadFile(path, signal, onProgress);
+    const data = await runUntilAbort([signal, this.closure.signal], (either) =>
+      this.files.loadFile(path, either, onProgress),
+    );
     return path === "manifest.mpd" && this.info.hidden_start_s > 0 ? delayPeriod(data, this.info.hidden_start_s) : data;
   }
 
@@ -125,22 +153,33 @@ export class Playback {
     await this.gateways.fetchFile("master.m3u8", { signal, isSingleRound: true });
   }
 
-  /** Resolves when a gateway has stored the report, and rejects if none has. The later of two calls wins. */
+  /**
+   * Resolves when a gateway has stored the report, and rejects if none has. The later of two calls wins.
+   * After `pagehide`, it sends the report to several gateways, and resolves at once.
+   */
   async reportPosition(seconds: number, state: PlayerState, signal = new AbortController().signal): Promise<void> {
     const body = this.formatReport({ seconds, state });
+    if (this.isPageHidden) return this.gateways.broadcastBody("position", body);
     await this.gateways.fetchFile("position", { signal, createBody: () => body, isSingleRound: true });
   }
 
   /** Stores the position and ends the reservation. Call it before you destroy the library's player. */
   async close(): Promise<void> {
     if (this.signal.aborted) return;
+    this.closure.abort();
     this.lifetime.abort();
     if (this.options.reportsPosition !== false) await this.reportStop();
+  }
+
+  private handlePageTransition(type: string): void {
+    this.isPageHidden = type === "pagehide";
+    if (this.isPageHidden && this.options.reportsPosition !== false) void this.reportStop();
   }
 
   private reportStop(): Promise<void> {
     // Without that report, the reservation ends by itself.
     const report: PositionReport = { seconds: this.tracker.getReport().seconds, state: "stopped" };
+    if (this.isPageHidden) return this.reportPosition(report.seconds, report.state);
     return this.sendReport(() => report, new AbortController().signal).catch(() => undefined);
   }
 

@@ -1,3 +1,4 @@
+/** Both intervals shrink with a higher speed, so that no unit passes without a report. */
 const MIN_REPORT_INTERVAL_MS = 1000;
 const MAX_REPORT_INTERVAL_MS = 2000;
 /** A report follows the start of a unit by this much. */
@@ -40,10 +41,11 @@ export function addListener(
   types: string[],
   signal: AbortSignal,
   listener: (event: Event) => void,
+  options?: EventListenerOptions,
 ): void {
   for (const type of types) {
-    target.addEventListener(type, listener);
-    signal.addEventListener("abort", () => target.removeEventListener(type, listener));
+    target.addEventListener(type, listener, options);
+    signal.addEventListener("abort", () => target.removeEventListener(type, listener, options));
   }
 }
 
@@ -62,6 +64,7 @@ export function reportPositions(
 ): void {
   let controller = new AbortController();
   let timer = 0;
+  let scheduledSpeed = 1;
   const cancelReport = (): void => {
     clearTimeout(timer);
     controller.abort();
@@ -72,7 +75,10 @@ export function reportPositions(
     const { seconds, state } = tracker.getReport();
     const endSeconds = (state === "playing" ? findUnitEnd(seconds) : null) ?? seconds;
     const delayMs = (1000 * (endSeconds - seconds)) / (video.playbackRate || 1) + UNIT_MARGIN_MS;
-    const nextMs = performance.now() + Math.min(Math.max(delayMs, MIN_REPORT_INTERVAL_MS), MAX_REPORT_INTERVAL_MS);
+    const speed = Math.max(1, video.playbackRate);
+    const intervalMs = Math.min(Math.max(delayMs, MIN_REPORT_INTERVAL_MS / speed), MAX_REPORT_INTERVAL_MS / speed);
+    const nextMs = performance.now() + intervalMs;
+    scheduledSpeed = speed;
     let sentState: PlayerState | undefined;
     const getReport = (): PositionReport => {
       const report = tracker.getReport();
@@ -88,6 +94,7 @@ export function reportPositions(
     );
   };
   addListener(video, ["play", "pause", "seeking", "ended"], signal, startReport);
+  addListener(video, ["ratechange"], signal, () => video.playbackRate > scheduledSpeed && startReport());
   signal.addEventListener("abort", cancelReport);
   startReport();
 }

@@ -1,4 +1,5 @@
 import { getErrorStatus } from "./http_error.js";
+import { loadLibraryFile, waitForAbort } from "./library_request.js";
 import { getMinBackBufferSeconds } from "./long_gops.js";
 import type { Playback } from "./playback.js";
 import { sampleProgress } from "./progress_sampler.js";
@@ -34,10 +35,13 @@ interface Library {
 
 /** Shaka Player's plug-ins are global, and it chooses one before a player's request filters have run. */
 const playbacks = new Set<Playback>();
+/** The default plug-in would admit a closed playback again. Only its URL is kept, so that its memory is freed. */
+const closedUrls = new Set<string>();
 
+/** `playback` is undefined if it is closed. */
 function loadFile(
   { util }: Library,
-  playback: Playback,
+  playback: Playback | undefined,
   url: string,
   type: unknown,
   request: Request,
@@ -57,9 +61,16 @@ function loadFile(
     if (status === 0) throw new util.Error(severity, Category.NETWORK, Code.HTTP_ERROR, url, error, type);
     throw new util.Error(severity, Category.NETWORK, Code.BAD_HTTP_STATUS, url, status, String(error), {}, type);
   };
-  const response = playback
-    .loadFile(url, controller.signal, onProgress)
-    .then((data) => ({ uri: url, originalUri: url, originalRequest: request, data, status: 200, headers: {} }));
+  const { signal } = controller;
+  const file = playback ? loadLibraryFile(playback, url, signal, onProgress) : waitForAbort(signal);
+  const response = file.then((data) => ({
+    uri: url,
+    originalUri: url,
+    originalRequest: request,
+    data,
+    status: 200,
+    headers: {},
+  }));
   return new util.AbortableOperation(response.catch(convertError), () => Promise.resolve(controller.abort()));
 }
 
@@ -70,13 +81,17 @@ function loadFile(
 export function attachShakaLoader(playback: Playback, player: Player, shaka: object): void {
   const library = shaka as Library;
   const plugin: Plugin = (url, request, type, onProgress, ...rest) => {
-    const owner = request.method === "GET" && [...playbacks].find((candidate) => candidate.hasFile(url));
-    if (owner) return loadFile(library, owner, url, type, request, onProgress);
+    const owner = [...playbacks].find((candidate) => candidate.hasFile(url));
+    const isPlaybackFile = owner !== undefined || [...closedUrls].some((closedUrl) => url.startsWith(closedUrl));
+    if (isPlaybackFile && request.method === "GET") return loadFile(library, owner, url, type, request, onProgress);
     return library.net.HttpFetchPlugin.parse(url, request, type, onProgress, ...rest);
   };
   library.net.NetworkingEngine.registerScheme(playback.url.split(":")[0], plugin, undefined, true);
   playbacks.add(playback);
-  playback.signal.addEventListener("abort", () => playbacks.delete(playback));
+  playback.signal.addEventListener("abort", () => {
+    playbacks.delete(playback);
+    if (playback.isClosed) closedUrls.add(playback.url);
+  });
   // The playlists' times are exact, so a seek need not load the segment before its target.
   player.configure("streaming.inaccurateManifestTolerance", 0);
   if (playback.info.long_gops.length === 0) return;
@@ -84,4 +99,6 @@ export function attachShakaLoader(playback: Playback, player: Player, shaka: obj
   player.configure("streaming.bufferBehind", Math.max(bufferBehind, getMinBackBufferSeconds(playback.info)));
   // Whether a segment needs a pre-roll depends on the one that was appended before it, which a prefetch cannot know.
   player.configure("streaming.segmentPrefetchLimit", 0);
+  // With HLS, it would take a pre-roll for a drift, and reset the browser's parser to correct that for the next segment.
+  player.configure("manifest.hls.ignoreManifestTimestampsInSegmentsMode", true);
 }

@@ -56,12 +56,17 @@ export function canSurviveFailover(remainingMs: number, playableMs: number, isFa
   return remainingMs + FAILOVER_SLACK_MS - (isFailoverRunning ? SILENCE_TIMEOUT_MS : 0) <= playableMs;
 }
 
+/** Returns the time until the playhead reaches `segment`. */
+export function measureLeadMs(segment: TimeSpan, playhead: Playhead): number {
+  return (1000 * Math.max(0, segment.startSeconds - playhead.seconds)) / (playhead.rate || 1);
+}
+
 /**
  * A skip inside the buffer, or a higher speed, makes a prefetch urgent, and a library lets its request run. Returns the
  * lead with which to repeat a request that has claimed `claimedLeadMs` from now, or null to keep it.
  */
 export function reviseLead(segment: TimeSpan, playhead: Playhead, claimedLeadMs: number): number | null {
-  const leadMs = (1000 * Math.max(0, segment.startSeconds - playhead.seconds)) / (playhead.rate || 1);
+  const leadMs = measureLeadMs(segment, playhead);
   const isOutdated = claimedLeadMs > Math.max(SCHEDULED_LEAD_MS, leadMs + DEADLINE_TOLERANCE_MS);
   return isOutdated && segment.endSeconds > playhead.seconds ? leadMs : null;
 }

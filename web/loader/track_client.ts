@@ -1,4 +1,6 @@
+import type { Deadline } from "./deadline.js";
 import type { GatewayClient } from "./gateway_client.js";
+import { isFinalStatus } from "./http_error.js";
 import type { NodeHealth } from "./node_health.js";
 import { listNodeChoices, type NodeChoice, type NodeMap, type Segment, type SegmentMap } from "./segment_map.js";
 import { joinChunks, type Progress, type RequestSource, type TransferRequest } from "./transfer.js";
@@ -7,8 +9,7 @@ const PROBE_TIMEOUT_MS = 1500;
 const MIN_MAP_LIFETIME_MS = 1000;
 
 export interface SegmentRequest {
-  /** Null for the first segment of a start or seek. */
-  deadlineMs: number | null;
+  deadline: Deadline;
   signal: AbortSignal;
   onProgress: (progress: Progress) => void;
   onFailover: () => void;
@@ -41,7 +42,7 @@ export class TrackClient {
   }
 
   async fetchSegment(segment: Segment, request: SegmentRequest): Promise<ArrayBuffer> {
-    const { deadlineMs, signal, onProgress, onFailover } = request;
+    const { deadline, signal, onProgress, onFailover } = request;
     const chunks: Uint8Array[] = [];
     let total: Progress = { loadedBytes: 0, latencyMs: 0, transferMs: 0 };
     const addProgress = ({ loadedBytes, latencyMs, transferMs }: Progress): Progress => ({
@@ -52,16 +53,17 @@ export class TrackClient {
     const parts = this.getNodes() ? segment.units.map((unit) => [unit]) : [segment.units];
     for (const units of parts) {
       const path = `${this.directory}${String(units[0])}-${String(units[units.length - 1])}.m4s`;
-      const isStart = deadlineMs === null && chunks.length === 0;
+      const isFirstUnit = chunks.length === 0;
+      const getDeadlineMs = (): number | null => deadline.timeMs ?? (isFirstUnit ? null : 0);
       const requestMs = performance.now();
       const result = await this.gateways.fetchFile(path, {
-        deadlineMs,
+        deadline,
         expectedLength: segment.expectedLength - total.loadedBytes,
         isResumable: true,
         signal,
         onProgress: (progress) => onProgress(addProgress(progress)),
         onFailover,
-        ...(this.getNodes() && this.planNodeRequests(units[0], path, isStart ? null : (deadlineMs ?? 0))),
+        ...(this.getNodes() && this.planNodeRequests(units[0], path, getDeadlineMs)),
       });
       result.chunks.forEach((chunk) => chunks.push(chunk));
       total = addProgress(result);
@@ -83,7 +85,7 @@ export class TrackClient {
   }
 
   /** The order is the unsuspected nodes, the gateways, and then the suspected nodes. */
-  private planNodeRequests(unit: number, path: string, deadlineMs: number | null): Partial<TransferRequest> {
+  private planNodeRequests(unit: number, path: string, getDeadlineMs: () => number | null): Partial<TransferRequest> {
     const listSources = (): RequestSource[] => {
       const nodes = this.getNodes();
       if (nodes === undefined) return this.gateways.listSources(path);
@@ -92,7 +94,7 @@ export class TrackClient {
       const createSource = (choice: NodeChoice): RequestSource => ({
         server: nodes.node_urls[choice.slot],
         role: choice.avoidedSlots === 0 ? "holder" : "alternate",
-        getUrl: () => this.formatUnitUrl(nodes, unit, choice, deadlineMs),
+        getUrl: () => this.formatUnitUrl(nodes, unit, choice, getDeadlineMs()),
       });
       return [
         ...choices.filter(({ slot }) => !isSuspected(slot)).map(createSource),
@@ -102,7 +104,7 @@ export class TrackClient {
     };
     // Only a gateway's error is final, because a node's may come from an outdated map.
     const handleResponse = (source: RequestSource, response: Response): boolean => {
-      if (source.role === "gateway") return this.gateways.isFinalError(response);
+      if (source.role === "gateway") return isFinalStatus(response.status);
       this.health.recordNodeResponse();
       const startDelayMs = Number(response.headers.get("stripecast-start-delay-ms"));
       if (startDelayMs > 0) this.earliestStartMs = performance.now() + startDelayMs;

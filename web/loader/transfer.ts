@@ -1,3 +1,4 @@
+import type { Deadline } from "./deadline.js";
 import { createAbortError, readHttpError } from "./http_error.js";
 import { type Attempt, type Failure, type Source, type TransferGoal, TransferPolicy } from "./transfer_policy.js";
 
@@ -19,7 +20,8 @@ export interface Progress {
   transferMs: number;
 }
 
-export interface TransferRequest extends TransferGoal {
+export interface TransferRequest extends Omit<TransferGoal, "deadlineMs"> {
+  deadline: Deadline;
   listSources: () => RequestSource[];
   /** All sources have the same bytes, so an attempt asks only for the remainder. */
   isResumable: boolean;
@@ -62,7 +64,13 @@ class Transfer {
     private readonly resolve: (result: TransferResult) => void,
     private readonly reject: (error: Error) => void,
   ) {
-    this.policy = new TransferPolicy(request, request.listSources);
+    const { deadline, expectedLength, downlinkBytesPerMs } = request;
+    const goal = { deadlineMs: deadline.timeMs, expectedLength, downlinkBytesPerMs };
+    this.policy = new TransferPolicy(goal, request.listSources);
+    deadline.onAdvance = () => {
+      goal.deadlineMs = deadline.timeMs;
+      this.scheduleAttempt();
+    };
     request.signal.addEventListener("abort", this.abort);
     if (request.signal.aborted) this.abort();
     else this.startAttempt();
@@ -76,6 +84,7 @@ class Transfer {
   }
 
   private stop(): void {
+    this.request.deadline.onAdvance = () => undefined;
     clearTimeout(this.timer);
     this.request.signal.removeEventListener("abort", this.abort);
     this.cancelAttempts([...this.controllers.keys()]);
@@ -96,7 +105,7 @@ class Transfer {
   }
 
   private startAttempt(nowMs = performance.now()): void {
-    if (nowMs > Math.max(this.lastByteMs, this.request.deadlineMs ?? 0) + MAX_SILENCE_MS)
+    if (nowMs > Math.max(this.lastByteMs, this.request.deadline.timeMs ?? 0) + MAX_SILENCE_MS)
       return this.fail(this.lastError ?? new DOMException("no server has answered within 30 s", "TimeoutError"));
     if (this.request.isSingleRound && this.attemptCount++ >= this.request.listSources().length) {
       if (this.controllers.size === 0 && this.lastError !== null) return this.fail(this.lastError);

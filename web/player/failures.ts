@@ -19,6 +19,15 @@ export function isTransient(error: unknown): boolean {
   return !(error instanceof UnsupportedMediaError || error instanceof SupersededError);
 }
 
+/** Returns null unless `error` says that the title is outside its availability window, which no retry changes. */
+export function describeWindow(error: unknown): string | null {
+  const bound =
+    error instanceof HttpError && / (is not available before|was available until) (\S+Z)$/.exec(error.message);
+  if (!bound) return null;
+  const remedy = bound[1].endsWith("before") ? "Come back then." : "Ask your provider whether it will return.";
+  return `The title ${bound[1]} ${new Date(bound[2]).toLocaleString()}. ${remedy}`;
+}
+
 /** Returns the cause and the remedy, for a viewer. */
 export function describeFailure(error: unknown): string {
   if (error instanceof UnsupportedMediaError) return "This browser cannot decode it. Use another browser or device.";
@@ -38,8 +47,8 @@ export function describeFailure(error: unknown): string {
   if (/^stream \w+ was revoked$/.test(error.message)) {
     return "Your account is playing on too many devices, or your provider has stopped this playback. You can try again.";
   }
-  const bound = / (is not available before|was available until) (\S+Z)$/.exec(error.message);
-  if (bound) return `The title ${bound[1]} ${new Date(bound[2]).toLocaleString()}.`;
+  const windowText = describeWindow(error);
+  if (windowText !== null) return windowText;
   if (error.status === 403) return "Your provider has revoked the access. Ask your provider for a new link.";
   return `Report this error to your provider: ${error.message}.`;
 }

@@ -1,7 +1,7 @@
 import { hasStatus, listTitles, type TitlePage } from "./api.js";
 import { CatalogView } from "./catalog_view.js";
 import { cancelDisplacedClicks } from "./double_click.js";
-import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
+import { describeFailure, describeWindow, isTransient, waitBeforeRetry } from "./failures.js";
 import { WatchHistory } from "./history.js";
 import { MessageBox } from "./message_box.js";
 import { PlayerView } from "./player_view.js";
@@ -12,7 +12,7 @@ function showFailure(error: unknown): void {
   // Only the listing of a link for one title can get 404.
   if (hasStatus(error, 404))
     messageBox.showMessage("The title of this link has been removed. Ask your provider for another link.");
-  else messageBox.showMessage(`The catalog cannot be loaded. ${describeFailure(error)}`);
+  else messageBox.showMessage(describeWindow(error) ?? `The catalog cannot be loaded. ${describeFailure(error)}`);
 }
 
 async function fetchTitlePage(search: string, after: string, signal?: AbortSignal): Promise<TitlePage> {
@@ -39,5 +39,6 @@ async function loadCatalog(): Promise<void> {
 
 cancelDisplacedClicks();
 window.addEventListener("hashchange", () => location.reload());
-if (location.hash === "") messageBox.showMessage("This page needs a signed URL, which `stripecast url --page TITLE` prints.");
+if (location.hash === "")
+  messageBox.showMessage("This page needs a signed URL, which `stripecast url --page TITLE` prints.");
 else loadCatalog().catch(showFailure);

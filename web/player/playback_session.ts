@@ -50,6 +50,7 @@ export class PlaybackSession {
   private storedSeconds: number;
   private isPaused = false;
   private reportedState: PlayerState = "seeking";
+  private reportedSeconds = 0;
   private reportCount = 0;
   private pendingReportCount = 0;
   private acknowledgedReportNumber = 0;
@@ -126,6 +127,7 @@ export class PlaybackSession {
     }
     const timer = setInterval(() => this.handleTick(), 1000 * REPORT_INTERVAL_SECONDS);
     signal.addEventListener("abort", () => clearInterval(timer));
+    addListener(this.video, ["timeupdate"], () => this.reportFastProgress());
     this.restartEngine();
   }
 
@@ -225,6 +227,14 @@ export class PlaybackSession {
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
     this.underrunTimeoutSeconds = Math.min(2 * this.underrunTimeoutSeconds, MAX_UNDERRUN_TIMEOUT_SECONDS);
     void this.recoverFrom(new UnderrunError(`no media for ${String(this.underrunSeconds)} s`));
+  }
+
+  /** At a higher speed, several units can pass between two ticks. */
+  private reportFastProgress(): void {
+    const { currentTime, playbackRate } = this.video;
+    const isDue = playbackRate > 1 && currentTime - this.reportedSeconds > REPORT_INTERVAL_SECONDS;
+    if (isDue && this.getState() === "playing" && this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS)
+      this.reportState();
   }
 
   /** With Media Source Extensions, the element does not download, so its errors are not those of the network. */
@@ -360,6 +370,7 @@ export class PlaybackSession {
 
   private sendReport(state: PlayerState): void {
     this.reportedState = state;
+    this.reportedSeconds = this.positionSeconds;
     this.hasLastReportFailed = false;
     const reportNumber = ++this.reportCount;
     const { playback, positionSeconds } = this;

@@ -1,6 +1,6 @@
 import { type Playback, reportPosition, startPlayback } from "./api.js";
 import { getElement } from "./dom.js";
-import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
+import { describeFailure, describeWindow, isTransient, waitBeforeRetry } from "./failures.js";
 import type { WatchHistory } from "./history.js";
 import { MessageBox } from "./message_box.js";
 import { PlaybackSession } from "./playback_session.js";
@@ -62,9 +62,9 @@ export class PlayerView {
 
   private showFailure(summary: string, title: string, error: unknown): void {
     const actions: Record<string, () => void> = {};
-    if (!isTransient(error)) actions["Try again"] = () => this.selectTitle(title);
+    if (!isTransient(error) && describeWindow(error) === null) actions["Try again"] = () => this.selectTitle(title);
     // The current title's reservation may be what the selected one lacks.
-    else if (this.session) actions["Stop the current title"] = () => this.closeSession();
+    if (isTransient(error) && this.session) actions["Stop the current title"] = () => this.closeSession();
     actions[isTransient(error) ? "Cancel" : "Close"] = () => this.clearSelection();
     this.messageBox.showMessage(`${summary} ${describeFailure(error)}`, actions);
   }
