@@ -38,6 +38,7 @@ MIN_POSITIVE = 1e-6
 MAX_RENDITION_COUNT, MAX_AUDIO_TRACK_COUNT = 16, 16
 MIN_DUAL_PARITY_GROUP_SIZE = 7
 FRACTION_SUM_TOLERANCE = 0.01  # Three fractions of 0.333 are valid.
+MAX_CPU_FRACTION = 2  # Above 1, "limit_cpu" leaves the nodes only as much spare time as a full group has.
 PATH_COUNT = 5  # The action "congest" slows a fraction of this many paths, which the viewers' hosts share evenly.
 
 
@@ -311,7 +312,7 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
         one_way=section.get_flag("one_way"),
         link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
         disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
-        fraction=section.get_number("fraction", 0, 1),
+        fraction=section.get_number("fraction", 0, MAX_CPU_FRACTION if action == "limit_cpu" else 1),
         count=section.get_integer("count"),
         titles=section.get_integer("titles"),
         accounts=section.get_integer("accounts"),

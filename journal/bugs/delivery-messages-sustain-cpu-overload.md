@@ -10,5 +10,5 @@ Every viewer wrote to every node after a failover, probed its senders once a uni
 
 **Fix.** `InputScheduler` reads one connection in each task, and the bursts are spread or left out. See [the design](../message-overload.md).
 
-**Tests.** `CpuOverloadTest` and `CpuRecoveryTest` in the simulator, all seven cases of which fail on 0.4.0. `InputSchedulerTest`, `LoadMonitorTest.ABacklogOfInputMakesTheNodeLateAndHoldsBackARebuild`,
+**Tests.** `CpuOverloadTest` and `CpuRecoveryTest` in the simulator, whose first seven cases all failed on 0.4.0. `InputSchedulerTest`, `LoadMonitorTest.ABacklogOfInputMakesTheNodeLateAndHoldsBackARebuild`,
 `GroupLinksTest.KeepsTheConnectionsOfAGroupThatReadsItsProbesLate`, and the scenarios `faults/*_on_full_cpu.json`.

@@ -7,8 +7,8 @@ namespace {
 // viewer probes only its senders, so an overdue unit beside one faulty slot may be all that it sees of the others.
 constexpr Duration kRenewalDelay = 1s;
 // Only a head-end can move the stream from a group whose processes have all stopped. But a group that is merely short
-// of CPU time would have to handle all those renewals, so they begin after a shortfall of 10 s would have ended.
-constexpr Duration kSlowGroupRenewalDelay = 8s;
+// of CPU time would have to handle all those renewals, so they begin only when a shortfall has lasted for 9 s.
+constexpr Duration kSlowGroupRenewalDelay = 4s;
 // After a deferral, the viewer probes its senders again, and overloaded nodes need seconds to answer.
 constexpr Duration kDeferralMemory = 4s;
 
