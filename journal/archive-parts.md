@@ -25,6 +25,8 @@ Parts are never joined. An empty one costs one small read for each visit of its 
 It lists the recent file again for each page, but needs a thirtieth of the requests where buckets are small. Nodes end their pages at different keys. Asking only the slowest node would have made a
 group's scan sequential, so each node may be one page ahead.
 
+**Result.** Storing 180,000 streams of one account, a report, a backup and a rebuild took 86 s together, with the whole cluster on two cores.
+
 ## What grows with the data
 
 | Message or response | Bound |

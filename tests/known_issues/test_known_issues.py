@@ -25,7 +25,6 @@ SLOW_CASE_NAMES = {
     "loaders_stall_beside_two_stuttering_nodes",
     "position_checkpoint_waits_behind_ingest",
     "shaka_gives_up_during_power_loss",
-    "viewing_reports_overload_headend",
 }
 # It installs a package, so it cannot run in a private network namespace.
 ONLINE_CASE_NAME = "dash_js_4_fails_with_type_error"
