@@ -79,3 +79,8 @@ The end of the drain would have needed no request, but an empty group can wait f
 | With the changes above | 1 of 200, [an older cycle of pointers](bugs/streams-pointer-cycle-after-abandonment.md); after its fix, 0 of 150 |
 | The same, if an unavailable origin counts as fenced | 1 of 50 |
 | The same, without a new owner's search for missing copies | 0 of 50. The nodes' list of changed streams also reports a player's stop, unless they restart. Without both, 3 of 30 |
+
+## A mistake in the first version
+
+The fence replaced a reconciliation, and at first skipped an origin without a write quorum. With two of four nodes left, the next lookup then made that group's owner write the pointer, and failed with that write.
+A cluster test of moves showed it. The fence now goes to any group that can be read, and a failure of that write no longer fails the operation: `ReadOnlyOriginTest`.

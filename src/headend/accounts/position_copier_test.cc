@@ -325,6 +325,25 @@ TEST_F(CutOffOriginTest, AMoveWithoutThePlayersPositionIsNotExact) {
   EXPECT_EQ(TryResume(admission), ErrorCode::kNotFound);
 }
 
+class ReadOnlyOriginTest : public ShardCopyTest {
+ protected:
+  ReadOnlyOriginTest() { group_size = 4; }
+};
+
+TEST_F(ReadOnlyOriginTest, FailsNoLookupAndItsRemainingNodesEndTheTicket) {
+  const Admission admission = AdmitWithLink(SignLink()).value();
+  for (const SlotIndex slot : {0, 1}) nodes[0][slot].reset();
+  for (auto& headend : headends) headend->groups.at(0).unreachable_slots = 0b0011;
+  SetServingGroup(1);
+  const std::string path = fmt::format("/v1/streams/{}", FormatId(admission.stream_id));
+  const Json renewal = {{"resume_epoch", ReadTicket(admission).resume_epoch()}, {"position_s", 20}};
+  ASSERT_TRUE(SendRequest({"POST", path + "/renew", renewal}));
+  const TimePoint start_time = world.Now();
+  EXPECT_EQ(SendRequest({.target = path}).value().at("group"), 1);
+  EXPECT_LT(world.Now() - start_time, 50ms);  // The client has not had to repeat it.
+  EXPECT_FALSE(nodes[0][3]->positions->AttachViewer(ReadTicket(admission)));
+}
+
 TEST_F(ShardCopyTest, APauseBetweenTheReadAndThePointerOfAMoveCounts) {
   const Admission admission = AdmitWithLink(SignLink()).value();
   AttachViewer(admission).value();

@@ -24,7 +24,8 @@ bool MayHaveLaterPosition(const proto::StreamRecord& record, const Origin& origi
 // Returns the record that `origin` has after the write of `record`.
 Task<proto::StreamRecord> SendFence(StreamContext context, StreamRouter& router, GroupIndex origin,
                                     const proto::StreamRecord& record) {
-  if (!IsGroupWritable(context.cluster, origin)) {
+  // A group that can only be read still serves gateways, so its remaining nodes get the write, although that fails.
+  if (!IsGroupAvailable(context.cluster, origin)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "stream {} has left group {}, which is unavailable and may still serve its earlier ticket; "
                         "retry, or abandon that group if it is lost",

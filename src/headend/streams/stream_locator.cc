@@ -66,8 +66,8 @@ Task<> StreamLocator::YieldStream(proto::StreamRecord record) {
   const auto registered = co_await registry_.RegisterStream(record);
   if (!registered) co_return ForwardError(registered);
   const auto written = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::WriteRecord, quorum_, record);
-  if (!written) co_return ForwardError(written);
-  admission_.ReleaseStream(GetStreamId(record), record.ticket().resume_epoch() - 1);
+  // Otherwise this group remains an origin of the stream, which the other group's owner fences later.
+  if (written) admission_.ReleaseStream(GetStreamId(record), record.ticket().resume_epoch() - 1);
   co_return {};
 }
 
