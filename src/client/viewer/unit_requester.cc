@@ -43,9 +43,10 @@ UnitPlan UnitRequester::PlanHedge(UnitIndex unit, const UnitPlan& original) cons
   // A storing slot that has failed the unit without being suspected, as in a partial partition, would fail it again.
   const auto retry = retries_.find(unit);
   const bool has_storing_slot_failed = retry != retries_.end() && retry->second.prefers_reconstruction;
-  if (original.is_reconstructed &&
-      (has_storing_slot_failed ||
-       HasSlot(session_.links.GetFaultySlots(), session_.state.planner().GetStoringSlot(unit)))) {
+  // A node that viewers cannot reach is suspected only for seconds at a time, but leaves its exclusion unanswered.
+  const SlotIndex storing_slot = session_.state.planner().GetStoringSlot(unit);
+  if (original.is_reconstructed && (has_storing_slot_failed || HasSlot(session_.links.GetFaultySlots(), storing_slot) ||
+                                    !session_.links.GetActivity(storing_slot).has_answered)) {
     if (const std::optional<UnitPlan> bypass = PlanBypass(unit, original)) return *bypass;
   }
   return PlanSuffix(unit, !original.is_reconstructed);
