@@ -65,6 +65,9 @@ Eight nodes on one core, with TLS, filled by admission. The host's other cores w
 | `faults/dead_node_on_full_cpu.json`: a kill at 91% of a quota, which is above admission's limit | 1,906 of 1,959 | 1 of 1,958 |
 | The same at 80% | 0, with 1.7 s of slack | 0, with 3.0 s |
 
+**Whether as many viewers are admitted is not settled.** In one simultaneous run of the kill, 0.4.0 admitted 2,794 and stalled 2,775, and the final code admitted 2,189 and stalled none. But they ran on different cores,
+and the order reversed when the cores were swapped. After 39 s of the ramp, 0.4.0 had 1,022 viewers and the final code 988 on one core, and 602 and 460 on the other. It needs a quiet host.
+
 With 10 s at 20% and mirrors being built, 3,470 viewers all played again 2.5 s after the end. Before background work yielded to input, an earlier run had input wait for 3 to 5 s, and about 45 further stalls in the next 17 s.
 
 ## What failed
