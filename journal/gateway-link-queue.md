@@ -15,8 +15,8 @@ waited as long as one with 28 s of buffer. Nothing in the gateway knew which of 
 | Pace each socket in the kernel | Not tried. It needs a rate for each connection, which is the same decision with less knowledge |
 | Start responses at the link's goodput, earliest deadline first | Chosen. The reservations sum to less than that rate, so every deadline can be met, and whatever remains fills the shortest buffers first |
 
-The gateway estimates when the player needs a segment from what it has sent to that player (`PlayoutClock`). The estimate is capped at 6 s, because a player may run faster or skip. The first segment after a start or a
-seek is due in 3 s: waiting for it is no stall, whereas sending it creates a deadline 2 s later. Playlists and cues have no deadline, and get a fair share for each link.
+The gateway estimates when the player needs a segment from what it has sent to that player (`PlayoutClock`). The estimate is capped at 7 s, because a player may run faster or skip. The first segment after a start or a
+seek is due in 4 s: waiting for it is no stall, whereas sending it creates a deadline 2 s later. Playlists and cues have no deadline, and get a fair share for each link.
 
 The wait comes before the last check of the stream's lease, and not in the HTTP layer where the length is known. A response that waited after that check could begin after an acknowledged revocation. So a file pays its
 full length, and the response refunds what a range or gzip saves.
@@ -31,16 +31,18 @@ All runs had TLS and three cores of a host that other work saturated. "Large" ha
 |---|---|---|---|---|
 | Large, 0.4.0, seed 11 | 216 | 56 | -3.3 s | 5.1 s |
 | Large, first version, seeds 11, 12, 13 | 220, 194, 202 | 0 | 3.9, 3.9, 0.8 s | 1.1, 0.4, 2.9 s |
-| Large, final, seeds 13, 14, 15 | 203, 221, 194 | 0 | 3.8, 3.7, 3.9 s | 0.1, 0.3, 1.0 s |
+| Large, final, seeds 13, 14, 15 | 203, 221, 194 | 0 | 3.9, 3.9, 3.9 s | 0.8, 0.2, 0.1 s |
 | Small, 0.4.0 | 156 | 64 | -2.2 s | 3.9 s |
 | Small, first version; the first run beside the one above | 158, 158 | 0 | 0.3, 3.3 s | 0.2, 0.2 s |
 | Small, all seek within 2 s: first version | 153 | 8 | -2.0 s | 4.2 s |
 | The same, with deadlines from the time of sending, and a credit of 40 ms instead of 100 | 154 | 7 | -2.1 s | 2.4 s |
-| The same, final | 153 | 0 | 0.4 s | 1.9 s |
+| The same, with the two changes below | 153 | 0 | 0.4 s | 1.9 s |
+| The same, final: a start is due in 4 s instead of 3, and the cap is 7 s instead of 6 | 153 | 0 | 1.7 s | 2.3 s |
+| Small, downlinks of 3 Mbit/s, seed 22: before and after that change | 144, 144 | 1, 1 | | 1.2, 1.9 s |
 
 My guesses for the stalls after the burst were deadlines that were too early, and packet loss after a burst of credit. Neither removed them. The same viewers stalled in both runs, each after a short seek ahead:
 its request followed the aborted one, so the gateway assumed a buffer that the player had discarded. A gap or an aborted request now counts as a seek. A skip inside the buffer stays invisible, so the slack of a player that
-only keeps pace decays to 3 s, which lets it pass the standing queue of those that fill their buffers. The two changes were measured together.
+only keeps pace decays to that of a start, which lets it pass the standing queue of those that fill their buffers. The two changes were measured together.
 
 ## The reserve for a loss
 

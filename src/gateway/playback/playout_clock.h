@@ -14,10 +14,10 @@ namespace stripecast {
 class PlayoutClock {
  public:
   // For the first segment after a start or a seek. A wait for it is no stall, but it makes the second segment due 2 s
-  // later, so it yields to the second segments of other players.
-  static constexpr Duration kStartSlack = 3s;
+  // later, so it yields to the second segments of other players, which also need time on their downlinks.
+  static constexpr Duration kStartSlack = 4s;
   // A player that plays faster or has skipped ahead has less buffer than is assumed, and its requests have timeouts.
-  static constexpr Duration kMaxSlack = 6s;
+  static constexpr Duration kMaxSlack = 7s;
 
   // Returns the deadline of the segment between two media times. Call RecordSend when it has its turn. `is_aborted`
   // is that of its request, and may be null.
