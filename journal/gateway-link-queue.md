@@ -44,6 +44,9 @@ My guesses for the stalls after the burst were deadlines that were too early, an
 its request followed the aborted one, so the gateway assumed a buffer that the player had discarded. A gap or an aborted request now counts as a seek. A skip inside the buffer stays invisible, so the slack of a player that
 only keeps pace decays to that of a start, which lets it pass the standing queue of those that fill their buffers. The two changes were measured together.
 
+The stall with slow downlinks remains. That player sought to the segment after the one that it was loading, and its next two segments took 2.6 and 2.4 s. Treating any gap as a possible seek in the reader's budget
+did not help, and was not kept. My untested guess is that it aborted a response that was already being written, which the gateway does not see, and so kept the 1.1 times real time of a player that fills its buffer.
+
 ## The reserve for a loss
 
 | Option for concurrent starts | Why not, or cost |
