@@ -24,10 +24,7 @@ SLOW_CASE_NAMES = {
     "extended_window_stalls_all_viewers_at_former_end",
     "loaders_stall_beside_two_stuttering_nodes",
     "position_checkpoint_waits_behind_ingest",
-    "shaka_gives_up_during_power_loss",
 }
-# It installs a package, so it cannot run in a private network namespace.
-ONLINE_CASE_NAME = "dash_js_4_fails_with_type_error"
 CASES = [
     pytest.param(path, id=path.stem, marks=[pytest.mark.slow] * (path.stem in SLOW_CASE_NAMES))
     for path in sorted(Path(__file__).with_name("cases").glob("*.py"))
@@ -37,9 +34,8 @@ CASES = [
 @pytest.mark.xfail(raises=KnownIssue, strict=False)
 @pytest.mark.parametrize("path", CASES)
 def test_known_issue(path):
-    command = [sys.executable, "-B", path]
     result = subprocess.run(
-        command if path.stem == ONLINE_CASE_NAME else make_isolated_command(*command),
+        make_isolated_command(sys.executable, "-B", path),
         env=os.environ | {"PYTHONPATH": str(REPOSITORY)},
         stdin=subprocess.DEVNULL,
         capture_output=True,

@@ -6,7 +6,7 @@ _VARIABLE = "STRIPECAST_TEST_IS_ISOLATED"
 
 
 class KnownIssue(Exception):
-    """The setup of a test succeeded, and the result is that of an issue in docs/known-issues.md."""
+    """The setup of a test succeeded, and the result is that of a known issue in the README."""
 
 
 def make_isolated_command(*arguments: object) -> list[str]:
