@@ -3,6 +3,7 @@
 from typing import Any
 
 from tests.support.backend import Backend
+from tests.support.cluster_state import wait_for_event
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
@@ -123,8 +124,6 @@ def test_rebalance_and_drain_stall_no_viewer(start_cluster: StartCluster, make_f
     assert count_replicas_by_group(cluster)[1] == 3
 
     cluster.kill_node(0, 1)
-    cluster.run("groups", "drain", 0)
-    assert "still holds" in cluster.run("groups", "remove", 0, check=False).stderr
     cluster.run("groups", "drain", 0, "--wait")
     for playback in playbacks:
         playback.assert_ends_without_stall()
@@ -132,6 +131,24 @@ def test_rebalance_and_drain_stall_no_viewer(start_cluster: StartCluster, make_f
     cluster.run("groups", "remove", 0)
     cluster.kill_node(1, 0)
     assert all(cluster.export_title(name) == make_film().read_bytes() for name in names)
+
+
+def test_draining_group_is_not_removed_while_it_holds_a_replica(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=4, spares=0, headends=2, gateways=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    cluster.up(groups=2)
+    cluster.kill_node(0, 1)
+    # The replica stays until a group with all of its nodes has a copy, so the drain cannot finish before the request.
+    destination_node = cluster.kill_node(1, 0)
+    wait_for_event(cluster, "node_suspected", count=2)
+    cluster.run("groups", "drain", 0)
+    assert "still holds" in cluster.run("groups", "remove", 0, check=False).stderr
+    cluster.start_processes(destination_node["name"])
+    cluster.run("groups", "drain", 0, "--wait")
+    cluster.run("groups", "remove", 0)
+    assert cluster.export_title("film") == make_film().read_bytes()
 
 
 def test_two_lost_disks_are_repaired_from_another_replica(start_cluster: StartCluster, make_film: MakeFilm) -> None:

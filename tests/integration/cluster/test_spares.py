@@ -16,6 +16,7 @@ from tests.support.cluster_state import (
 )
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.local_cluster import LocalCluster, kill_process
+from tests.support.polling import wait_until
 from tests.support.stored_files import destroy_node
 
 SPARE_DELAY_S = 2
@@ -53,9 +54,17 @@ def test_second_failure_gets_no_spare_until_the_first_holder_is_reinstated(
 ) -> None:
     cluster = start_with_film(spares=2)
     first = cluster.get_node(0, 3)
+    # The spares are down until the second failure, since a rebuild that completes before it leaves a single failure.
+    spare_names = [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "spare"]
+    cluster.kill_processes(*spare_names)
+    for name in spare_names:
+        wait_for_state(cluster, name, "down")
     with pause_process(first["pid"]):
         wait_for_event(cluster, "node_suspected")
         second = cluster.kill_node(0, 5)
+        cluster.start_processes(*spare_names)
+        for name in spare_names:
+            wait_until(lambda: get_server(cluster, name)["state"] != "down", f"{name} has registered")
         wait_for_event(cluster, "spare_assigned")
         time.sleep(2 * SPARE_DELAY_S)
         assert cluster.get_node(0, 5)["name"] == second["name"]
