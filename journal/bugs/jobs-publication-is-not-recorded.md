@@ -30,6 +30,9 @@ Failing at the first rerun would starve a job at a head-end whose copy of the ca
 
 If the worker is killed before it has forwarded the warnings, they cannot be recovered without the sources. The job then has one warning that says so.
 
+**An independent test of this fix, by a model, found two faults in the further attempt.** It took any other version, and a missing title, for an operator's later change, so a job whose version had been lost with its group succeeded.
+It now needs a higher version or a recorded deletion. It also gave the confirmation only one request's timeout, so it failed while a prepared copy of the new version was being made. It now waits as `ingest --replace` does.
+
 Two smaller faults went with this. A poll that had waited for a paused head-end leased a job to nobody, and the URLs of many sources displaced the cause from a job's `error`.
 
 **Tests.** `tests/integration/ingest/test_job_publications.py`, and `JobStoreTest` and `JobTest` in `src/headend/jobs`. `OnlyTheHolderOfTheLeasePublishes*` asserted the lease's extension; it now asserts that a late or cancelled publication cannot commit.

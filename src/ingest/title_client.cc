@@ -1,6 +1,8 @@
 #include "ingest/title_client.h"
 
 #include "ingest/title_operations.h"
+#include "ingest/upload/change_confirmation.h"
+#include "io/loop_tasks.h"
 
 namespace stripecast {
 namespace {
@@ -35,6 +37,13 @@ class TitleClientImpl final : public TitleClient {
 
   void ConvertTitle(ConvertRequest request, Completion<TrackChange> done) override {
     operations_.AddTask(CompleteOperation(RunConversion(context_, std::move(request)), std::move(done)));
+  }
+
+  void ConfirmTitle(std::string name, Completion<proto::TitleInfo> done) override {
+    const auto confirm = [this, name] {
+      return CallAsync<proto::TitleInfo>(&CatalogApi::ConfirmTitle, catalog_, name);
+    };
+    operations_.AddTask(CompleteOperation(SendAfterPreparedCopies(context_, name, confirm), std::move(done)));
   }
 
   void VerifyTitle(std::string name, Completion<VerifyResult> done) override {

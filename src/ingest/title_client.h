@@ -142,6 +142,8 @@ class TitleClient {
   virtual void RemoveTracks(std::string name, std::vector<uint64_t> track_ids, Completion<TrackChange> done) = 0;
   // Replaces an interleaved version by its tracks. It keeps the positions of accounts.
   virtual void ConvertTitle(ConvertRequest request, Completion<TrackChange> done) = 0;
+  // Changes nothing. Returns the current version once it has its prepared copies, and the nodes have stored it.
+  virtual void ConfirmTitle(std::string name, Completion<proto::TitleInfo> done) = 0;
   // Has every node read, check and repair its data and parity of every replica of the title. Then reads each replica
   // and compares it with the title's content hash. It starts again if a replica is withdrawn meanwhile.
   virtual void VerifyTitle(std::string name, Completion<VerifyResult> done) = 0;

@@ -14,7 +14,6 @@
 #include "cli/commands/title_encoder.h"
 #include "cli/commands/title_format.h"
 #include "cli/config/config_file.h"
-#include "client/api/catalog_api.h"
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/former_sources.h"
 #include "ingest/planner/ingest_plan.h"
@@ -235,14 +234,20 @@ class IngestCommand {
   void CompletePublishedTitle(CommandContext& context) {
     has_failed_temporarily_ = true;  // No source is read, so only the cluster or FFmpeg can fail.
     ClientSession& session = context.OpenSession(Role::kIngest);
-    CatalogApi catalog(session.GetHeadends());
-    const auto title = session.AwaitResult<Result<proto::TitleInfo>>(
-        [&](auto done) { catalog.ConfirmTitle(title_option_->results().front(), std::move(done)); });
-    if (!title && title.error().code != ErrorCode::kNotFound) ThrowError("{}", title.error().message);
-    if (!title || title->version() != published_version_)
-      return ReportWarningsToWorker({"the title has been deleted or replaced since the job published it"});
     const auto client =
         TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken(), publish_query_);
+    const std::string name = title_option_->results().front();
+    const auto title =
+        session.AwaitResult<Result<proto::TitleInfo>>([&](auto done) { client->ConfirmTitle(name, std::move(done)); });
+    if (!title && title.error().code != ErrorCode::kNotFound) ThrowError("{}", title.error().message);
+    const std::string rights_path = fmt::format("/v1/titles/{}/rights", EncodeUrlComponent(name));
+    if (title ? title->version() > published_version_
+              : session.CallApi({.target = rights_path}).value("is_deleted", false))
+      return ReportWarningsToWorker({"the title has been deleted or replaced since the job published it"});
+    if (!title || title->version() != published_version_) {
+      has_failed_temporarily_ = false;
+      ThrowError("version {} has been lost with its group; queue the job again", published_version_);
+    }
     ReportWarningsToWorker(GetValueOrThrow(CompleteTitle(session, *client, {}, {.title = *title})).warnings);
   }
 

@@ -7,9 +7,11 @@ import signal
 
 import pytest
 
+from tests.support.api_calls import list_group_nodes
 from tests.support.jobs import call_job_api, create_job, wait_for_job
 from tests.support.media_samples import SUBTITLES
 from tests.support.polling import wait_until
+from tests.support.title_replicas import list_replicas
 from tests.support.title_tracks import get_title, list_tracks
 
 
@@ -91,3 +93,32 @@ def test_job_and_webhook_name_what_is_left_out(cluster, file_server):
     job = wait_for_job(cluster, create_job(cluster, "film", "", sources=sources, webhook_url=file_server.url))
     assert job["state"] == "succeeded" and "film.en.srt is left out" in job["warnings"][0], job
     assert json.loads(file_server.posts[-1][1])["warnings"] == job["warnings"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_repeated_job_succeeds_only_with_its_prepared_copies(start_cluster, file_server, make_film, is_lost):
+    """The slow links make the second copy of the new version outlast a request's timeout."""
+    settings = {"worker.allowed_hosts": [file_server.address]}
+    cluster = start_cluster(settings, groups=3, group_size=3, spares=0, gateways=0, workers=1, link_mbit=4)
+    cluster.run("ingest", make_film(duration_s=2), "--title", "film")
+    cluster.run("titles", "prepare", "film", "--replicas", 2)
+    file_server.content = make_film(bitrate_mbit=16).read_bytes()
+    job_id = create_job(cluster, "film", f"{file_server.url}/film.mp4", replace=True, max_attempts=1)
+    wait_until(lambda: call_job_api(cluster, "GET", f"/{job_id}")["published_version"], "the publication", 180)
+    cluster.signal_process("worker-0", signal.SIGTERM)
+    (group,) = {replica["group"] for replica in list_replicas(cluster, "film")}
+    if is_lost:
+        cluster.kill_processes(*list_group_nodes(cluster, group))
+        wait_until(
+            lambda: cluster.attempt("groups", "abandon", group, "--accept-data-loss").returncode == 0,
+            "the abandonment",
+            120,
+        )
+    wait_until(lambda: not cluster.get_process_id("worker-0"), "the worker has ended", 60)
+    cluster.up()
+    job = wait_for_job(cluster, job_id)
+    assert (job["state"], get_title(cluster, "film")["version"]) == (
+        ("failed", 1) if is_lost else ("succeeded", 2)
+    ), job
+    assert ("has been lost" in job["error"]) == is_lost, job
