@@ -7,8 +7,9 @@ Expected: after exit status 0, each listing of the next 3 s succeeds. The contro
 
 import time
 
-from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result, format_response
+from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result
 from tests.known_issues.support.operator_support import OperatedCluster
+from tests.support.http_requests import format_response
 
 with OperatedCluster("--group-size", 5, "--spares", 0, "--gateways", 0) as cluster:
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 10, 0.3, 1))

@@ -13,7 +13,8 @@ from tests.known_issues.support.history_support import (
     ingest_replicated_title,
     wait_for_stable_owners,
 )
-from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result
+from tests.support.http_requests import send_request
 
 with LocalCluster("--groups", 3, "--group-size", 5, "--spares", 0, "--gateways", 3) as cluster:
     ingest_replicated_title(cluster, "film", 60, 1)

@@ -16,7 +16,6 @@ from tests.known_issues.support.local_cluster import (
     LocalCluster,
     check_setup,
     exit_with_result,
-    format_response,
     log_message,
 )
 from tests.known_issues.support.sizes_support import (
@@ -26,6 +25,7 @@ from tests.known_issues.support.sizes_support import (
     ingest_library,
     list_owner_changes,
 )
+from tests.support.http_requests import format_response
 
 TITLE_COUNT, DAY_COUNT, MAX_BLOCKING_CPU_S = 9000, 30, 1
 

@@ -9,7 +9,8 @@ frames/s.
 
 
 from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
-from tests.known_issues.support.media_support import HlsTitle, create_cluster, list_packets
+from tests.known_issues.support.media_support import HlsTitle, create_cluster
+from tests.support.served_media import list_packets
 
 
 def count_final_frames(frames):

@@ -8,14 +8,9 @@ Expected: the deleted title stays deleted, and the other keeps its replacement.
 
 import time
 
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    check_setup,
-    compute_sha256,
-    exit_with_result,
-    log_message,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, log_message
 from tests.known_issues.support.publishing_support import PublishingCluster, SourceServer
+from tests.support.media_files import compute_sha256
 
 server = SourceServer()
 with PublishingCluster(server) as cluster:

@@ -20,10 +20,10 @@ from tests.known_issues.support.local_cluster import (
     LocalCluster,
     check_setup,
     exit_with_result,
-    format_response,
     log_message,
     wait_until,
 )
+from tests.support.http_requests import format_response
 
 with LocalCluster("--groups", 3, "--group-size", 5, "--spares", 0) as cluster:
     ingest_replicated_title(cluster, "film", 60, 1)

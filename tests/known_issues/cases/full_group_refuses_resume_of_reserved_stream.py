@@ -11,13 +11,8 @@ import collections
 import time
 
 from tests.known_issues.support.accounts_support import AccountCluster, ReportingPlayback
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    check_setup,
-    exit_with_result,
-    format_response,
-    log_message,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, log_message
+from tests.support.http_requests import format_response
 
 with AccountCluster(
     "--groups", 1, "--group-size", 8, "--spares", 0, "--link-mbit", 20, "--set", 'headend.catalog.mirrors="off"'

@@ -9,7 +9,8 @@ Expected: 404 for both.
 import time
 
 from tests.known_issues.support.control_support import ControlCluster, ingest_film_with_poster
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
+from tests.support.http_requests import send_request
 
 
 def collect_statuses(cluster, method, path):

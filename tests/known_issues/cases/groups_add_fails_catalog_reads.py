@@ -14,14 +14,8 @@ from tests.known_issues.support.history_support import (
     ingest_replicated_title,
     wait_for_stable_owners,
 )
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    LocalCluster,
-    exit_with_result,
-    format_response,
-    log_message,
-    send_request,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result, log_message
+from tests.support.http_requests import format_response, send_request
 
 PATHS = ["/v1/titles", "/v1/titles/film", "/v1/accounts/customer/positions", "/v1/accounts/customer/streams"]
 with LocalCluster("--groups", 3, "--group-size", 4, "--spares", 12, "--headends", 3) as cluster:

@@ -11,8 +11,9 @@ control puts a machine with slots into maintenance, and replaces no node.
 import re
 import time
 
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request, wait_until
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, wait_until
 from tests.known_issues.support.operator_support import OperatedCluster
+from tests.support.http_requests import send_request
 
 with OperatedCluster("--groups", 2, "--group-size", 5, "--disks-per-machine", 2, "--spares", 4) as cluster:
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 10, 0.3, 1))

@@ -19,7 +19,8 @@ from tests.known_issues.support.interfaces_support import (
     list_gateway_addresses,
     open_cdn_playback,
 )
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
+from tests.support.http_requests import send_request
 
 VIEWER_COUNT = 20
 DELAY_S = 3 if IS_CONTROL else 8

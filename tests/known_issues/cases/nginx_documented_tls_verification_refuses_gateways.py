@@ -10,7 +10,8 @@ Expected: a request through the edge gets 200. --control: proxy_ssl_name has the
 from pathlib import Path
 
 from tests.known_issues.support.interfaces_support import Nginx, create_cluster, list_gateway_addresses
-from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result
+from tests.support.http_requests import send_request
 
 GATEWAY_NAME = "localhost"
 with create_cluster("--gateways", 2, "--with-tls") as cluster:

@@ -10,7 +10,8 @@ import signal
 import time
 
 from tests.known_issues.support.interfaces_support import Nginx, create_cluster, list_gateway_addresses
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
+from tests.support.http_requests import send_request
 
 with create_cluster("--gateways", 2) as cluster, Nginx(
     cluster, "cdn-nginx.conf", list_gateway_addresses(cluster)

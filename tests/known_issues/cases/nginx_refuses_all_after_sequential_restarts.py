@@ -13,15 +13,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.known_issues.support.edge_support import (
-    CDN_OPTIONS,
-    LinkPlayback,
-    list_gateway_addresses,
-    run_proxy,
-    send_http,
-    sign_link,
-)
+from tests.known_issues.support.edge_support import CDN_OPTIONS, LinkPlayback, run_proxy, send_http, sign_link
 from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result, log_message, wait_until
+from tests.support.api_calls import list_gateway_addresses
 
 PLAYBACK_COUNT = 16
 is_finished = threading.Event()

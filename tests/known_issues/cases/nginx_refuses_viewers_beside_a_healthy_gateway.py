@@ -12,14 +12,8 @@ import collections
 import time
 
 from tests.known_issues.support.interfaces_support import Nginx, create_cluster, list_gateway_addresses
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    Playback,
-    check_setup,
-    exit_with_result,
-    send_request,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, Playback, check_setup, exit_with_result, wait_until
+from tests.support.http_requests import send_request
 
 REQUEST_INTERVAL_S = 0.25
 

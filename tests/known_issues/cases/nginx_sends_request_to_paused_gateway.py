@@ -16,14 +16,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException
 
-from tests.known_issues.support.edge_support import (
-    CDN_OPTIONS,
-    LinkPlayback,
-    list_gateway_addresses,
-    run_proxy,
-    sign_link,
-)
+from tests.known_issues.support.edge_support import CDN_OPTIONS, LinkPlayback, run_proxy, sign_link
 from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result
+from tests.support.api_calls import list_gateway_addresses
 
 CONFIG_FILE_NAME = "cdn-nginx.conf" if "--cdn" in sys.argv else "nginx.conf"
 PLAYBACK_COUNT = 32

@@ -13,7 +13,8 @@ import subprocess
 import time
 
 from tests.known_issues.support.interfaces_support import Nginx, create_cluster, list_gateway_addresses
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
+from tests.support.http_requests import send_request
 
 OUTAGE_S = 2
 PROGRAM = """

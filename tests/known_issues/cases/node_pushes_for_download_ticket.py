@@ -12,8 +12,9 @@ import struct
 from contextlib import suppress
 
 from tests.known_issues.support.control_support import ControlCluster, GatewayPlayback
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, format_response
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
 from tests.support.subscription import PROTOCOL_VERSION, encode_field
+from tests.support.http_requests import format_response
 
 TICKET_FIELD = 17  # Of PlaybackClaims in src/auth/url_claims.proto.
 

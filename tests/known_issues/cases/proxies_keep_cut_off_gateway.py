@@ -18,7 +18,6 @@ from tests.known_issues.support.edge_support import (
     CDN_OPTIONS,
     LinkPlayback,
     describe_response,
-    list_gateway_addresses,
     run_proxy,
     send_http,
     sign_link,
@@ -31,6 +30,7 @@ from tests.known_issues.support.local_cluster import (
     log_message,
     wait_until,
 )
+from tests.support.api_calls import list_gateway_addresses
 
 CONFIG_FILE_NAMES = ("nginx.conf", "cdn-nginx.conf", "cdn-varnish.vcl")
 PLAYBACK_COUNT = 10

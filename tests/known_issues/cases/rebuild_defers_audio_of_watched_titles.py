@@ -14,7 +14,8 @@ import subprocess
 from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result
 import time
 
-from tests.known_issues.support.storage_support import get_data_directory, locate_title, replace_disks
+from tests.known_issues.support.storage_support import locate_title, replace_disks
+from tests.support.disks import get_data_directory
 
 TITLE_COUNT = 120 if IS_CONTROL else 60
 WATCHED_TITLES = [f"film-{index}" for index in range(6)]

@@ -11,15 +11,9 @@ import json
 import shutil
 import time
 
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    LocalCluster,
-    check_setup,
-    exit_with_result,
-    send_request,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, check_setup, exit_with_result, wait_until
 from tests.known_issues.support.manual_support import call_required_api, mentions_any_word
+from tests.support.http_requests import send_request
 
 with LocalCluster("--spares", 0) as cluster:
     cluster.ingest_title("dune", cluster.generate_film("dune.mp4", 6, 0.3, 1))

@@ -11,13 +11,8 @@ import signal
 import time
 
 from tests.known_issues.support.accounts_support import AccountCluster
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    check_setup,
-    exit_with_result,
-    format_response,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, wait_until
+from tests.support.http_requests import format_response
 
 with AccountCluster("--groups", 1, "--group-size", 5, "--spares", 0) as cluster:
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 200, 0.1, 1))

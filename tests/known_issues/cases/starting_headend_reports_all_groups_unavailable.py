@@ -11,8 +11,9 @@ import re
 import signal
 import time
 
-from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result, send_request, wait_until
+from tests.known_issues.support.local_cluster import IS_CONTROL, exit_with_result, wait_until
 from tests.known_issues.support.operator_support import OperatedCluster
+from tests.support.http_requests import send_request
 
 FAULT_PATTERN = r'^stripecast_(cluster_(?:groups\{redundancy="unavailable"\}|nodes\{state="down"\}) [1-9]\d*)'
 

@@ -9,8 +9,9 @@ are 320x180.
 
 import re
 
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, parse_playlist_uris
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result
 from tests.known_issues.support.media_support import HlsTitle, create_cluster
+from tests.support.gateway_playback import parse_playlist_uris
 
 sizes = ("320x180", "320x180") if IS_CONTROL else ("320x180", "640x360")
 with create_cluster() as cluster:

@@ -24,7 +24,8 @@ from tests.known_issues.support.interfaces_support import (
     list_gateway_addresses,
     open_cdn_playback,
 )
-from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, send_request, wait_until
+from tests.known_issues.support.local_cluster import IS_CONTROL, check_setup, exit_with_result, wait_until
+from tests.support.http_requests import send_request
 
 VIEWER_COUNT = 16
 MAX_WAIT_S = 6

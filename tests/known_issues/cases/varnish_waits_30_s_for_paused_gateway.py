@@ -12,20 +12,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.known_issues.support.edge_support import (
-    CDN_OPTIONS,
-    LinkPlayback,
-    list_gateway_addresses,
-    run_proxy,
-    sign_link,
-)
-from tests.known_issues.support.local_cluster import (
-    IS_CONTROL,
-    LocalCluster,
-    exit_with_result,
-    log_message,
-    sleep_until,
-)
+from tests.known_issues.support.edge_support import CDN_OPTIONS, LinkPlayback, run_proxy, sign_link
+from tests.known_issues.support.local_cluster import IS_CONTROL, LocalCluster, exit_with_result, log_message
+from tests.support.api_calls import list_gateway_addresses
+from tests.support.polling import sleep_until
 
 CONFIG_FILE_NAME = "cdn-nginx.conf" if "--nginx" in sys.argv else "cdn-varnish.vcl"
 PLAYBACK_COUNT = 12

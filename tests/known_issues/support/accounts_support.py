@@ -1,23 +1,13 @@
 """Helpers for the scripts about streams, accounts, rights and viewing records."""
 
-import contextlib
 import os
-import queue
-import socket
 import struct
-import threading
 import time
 from urllib.parse import quote, urljoin
 
-from tests.known_issues.support.local_cluster import (
-    LocalCluster,
-    check_setup,
-    format_response,
-    parse_playlist_uris,
-    run_command,
-    send_request,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import LocalCluster, check_setup, run_command, wait_until
+from tests.support.gateway_playback import parse_playlist_uris
+from tests.support.http_requests import format_response, send_request
 
 
 class ReportingPlayback:
@@ -35,17 +25,6 @@ class ReportingPlayback:
         self.position_s = self.position_s if position_s is None else position_s
         body = {"position_s": self.position_s, "state": state, "sequence": self.sequence}
         return send_request(self.address, "POST", self.path + "position", body, timeout_s=30)
-
-    def store_report(self, state, position_s=None):
-        status, content = self.send_report(state, position_s)
-        check_setup(status == 200, f"report of state={state}: {format_response(status, content)}")
-
-    def play_media(self, duration_s):
-        """Reports `playing` once a second, in real time."""
-        start_time, start_s = time.monotonic(), self.position_s
-        for second in range(duration_s + 1):
-            time.sleep(max(0, start_time + second - time.monotonic()))
-            self.store_report("playing", start_s + second)
 
     def fetch_file(self, uri, timeout_s=30):
         return send_request(self.address, "GET", urljoin(self.path, uri), timeout_s=timeout_s)
@@ -79,9 +58,6 @@ class AccountCluster(LocalCluster):
     def get_stream(self, stream_id):
         return self.call_required("GET", f"/v1/streams/{stream_id}")
 
-    def list_active_streams(self, account):
-        return self.call_required("GET", f"/v1/accounts/{quote(account, safe='')}/streams")["streams"]
-
     def list_positions(self, account):
         return self.call_required("GET", f"/v1/accounts/{quote(account, safe='')}/positions")["streams"]
 
@@ -97,26 +73,6 @@ class AccountCluster(LocalCluster):
 
     def get_group(self, group):
         return next((entry for entry in self.get_status()["groups"] if entry["group"] == group), {})
-
-    def kill_group(self, group):
-        """Kills all nodes of `group`, waits until the status shows that, and returns their names."""
-        names = self.list_group_nodes(group)
-        self.kill_processes(*names)
-        wait_until(lambda: self.get_group(group).get("redundancy") == "unavailable", 30, f"outage of group {group}")
-        return names
-
-    def delay_etcd_connection(self, headend_name, get_delay_s):
-        """Restarts the head-end with a proxy between it and etcd."""
-        etcd_address = self.read_config(headend_name)["etcd"]["endpoints"][0].removeprefix("http://")
-        config_path = self.directory / f"config/{headend_name}.toml"
-        proxy_address = start_delaying_proxy(etcd_address, get_delay_s)
-        config_path.write_text(config_path.read_text().replace(etcd_address, proxy_address))
-        self.kill_processes(headend_name)
-        self.start_processes(headend_name)
-
-    def abandon_group(self, group):
-        command = ("groups", "abandon", group, "--accept-data-loss")
-        wait_until(lambda: self.run_cli(*command).returncode == 0, 90, f"abandonment of group {group}", 1)
 
 
 CLOCK_SOURCE = r"""
@@ -161,36 +117,3 @@ class WallClock:
             self.cluster.start_processes(*names)
         finally:
             del os.environ["LD_PRELOAD"]
-
-
-def start_delaying_proxy(target_address, get_delay_s):
-    """Forwards connections to `target_address`, delays each direction by `get_delay_s()`, and returns its address."""
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def receive_data(source, chunks):
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                chunks.put((time.monotonic() + get_delay_s(), data))
-        chunks.put((0, b""))
-
-    def send_data(chunks, destination):
-        with contextlib.suppress(OSError):
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                destination.sendall(chunk[1])
-            destination.shutdown(socket.SHUT_RDWR)
-
-    def accept_connections():
-        host, port = target_address.rsplit(":", 1)
-        while True:
-            client = listener.accept()[0]
-            with contextlib.suppress(OSError):
-                server = socket.create_connection((host, int(port)))
-                for source, destination in ((client, server), (server, client)):
-                    destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    chunks = queue.Queue()
-                    threading.Thread(target=receive_data, args=(source, chunks), daemon=True).start()
-                    threading.Thread(target=send_data, args=(chunks, destination), daemon=True).start()
-
-    threading.Thread(target=accept_connections, daemon=True).start()
-    return f"127.0.0.1:{listener.getsockname()[1]}"

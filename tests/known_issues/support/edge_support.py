@@ -10,9 +10,11 @@ import subprocess
 import tempfile
 from collections import namedtuple
 from pathlib import Path
-from urllib.parse import urljoin, urlsplit
+from urllib.parse import urljoin
 
-from tests.known_issues.support.local_cluster import check_setup, format_response, parse_playlist_uris, wait_until
+from tests.known_issues.support.local_cluster import check_setup, wait_until
+from tests.support.gateway_playback import parse_playlist_uris
+from tests.support.http_requests import format_response
 
 CDN_SECRET = "0123456789abcdef0123456789abcdef"
 CDN_OPTIONS = ("--gateways", 2, "--set", f'gateway.cdn_secrets=["{CDN_SECRET}"]')
@@ -50,10 +52,6 @@ def get_stream(cluster, stream_id):
     return content
 
 
-def list_gateway_addresses(cluster, gateway_count):
-    return [cluster.read_config(f"gateway-{index}")["listen"] for index in range(gateway_count)]
-
-
 def list_tracks(cluster, title):
     content = json.loads(cluster.run_cli("tracks", "list", title, "--json", check=True).stdout)
     return content["tracks"] if isinstance(content, dict) else content
@@ -88,10 +86,6 @@ class LinkPlayback:
 
     def send_report(self, position_s, state="playing", address=None):
         return self.fetch_file("position", address, method="POST", body={"position_s": position_s, "state": state})
-
-
-def get_node_address(url):
-    return urlsplit(url).netloc
 
 
 @contextlib.contextmanager

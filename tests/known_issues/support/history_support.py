@@ -1,38 +1,12 @@
 """Shared setup for the scripts in history/."""
 
-import os
-import subprocess
 import time
 from urllib.parse import urljoin
 
-from tests.known_issues.support.local_cluster import check_setup, format_response, send_request, wait_until
+from tests.known_issues.support.local_cluster import check_setup, wait_until
+from tests.support.http_requests import format_response, send_request
 
 ISOLATED_GROUP_ID = 50001
-
-
-def map_rendition_groups(cluster, title):
-    """Returns the sorted (rendition, group) pairs of the replicas of `title`."""
-    replicas = cluster.call_api("GET", f"/v1/titles/{title}")[1].get("replicas", [])
-    return sorted((replica["replica"]["rendition"], replica["replica"]["group"]) for replica in replicas)
-
-
-def ingest_split_title(cluster, title):
-    """Saves two renditions and rebalances them over two groups. Returns the groups of the low and the high one."""
-    films = [cluster.generate_film(f"{bitrate}.mp4", 40, bitrate, 1) for bitrate in (0.3, 0.5)]
-    cluster.ingest_title(title, *films)
-    cluster.run_cli("groups", "rebalance", "--wait", check=True)
-
-    def find_groups():
-        groups = [group for _, group in map_rendition_groups(cluster, title)]
-        return groups if len(groups) == len(set(groups)) == 2 else None
-
-    return wait_until(find_groups, 30, "one rendition in each group")
-
-
-def find_distinct_owners(cluster):
-    """Returns the owner of each of two groups, or None until both admit and have different owners."""
-    owners = {group["group"]: group["owner"] for group in cluster.get_status()["groups"] if group["is_admitting"]}
-    return owners if len(set(owners.values())) == 2 else None
 
 
 def call_required_api(cluster, method, path, body=None):
@@ -92,37 +66,3 @@ class LinkPlayback:
 
 def request_playback(cluster, link, **request):
     return send_request(cluster.gateway_address, "POST", link["link_path"] + "playbacks", request, timeout_s=30)
-
-
-def restart_with_marked_connections(cluster, nodes):
-    """Restarts `nodes` with ISOLATED_GROUP_ID, by which nftables marks their connections. Needs private namespaces."""
-    rule = f"ct state new meta skgid {ISOLATED_GROUP_ID} ct mark set 1"
-    ruleset = f"table inet marks {{\nchain output {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=ruleset, text=True, check=True)
-    cluster.kill_processes(*nodes)
-    group_id = os.getgid()
-    os.setgid(ISOLATED_GROUP_ID)
-    try:
-        cluster.start_processes(*nodes)
-    finally:
-        os.setgid(group_id)
-
-
-def cut_internal_network(cluster, nodes, address_keys=("internal_address",)):
-    """Cuts the marked processes off from the head-ends and other nodes. Only they reach `address_keys` of `nodes`."""
-    addresses = [node[key] for node in cluster.get_status()["nodes"] if node["name"] in nodes for key in address_keys]
-    ports = "{ " + ", ".join(address.rpartition(":")[2] for address in addresses) + " }"
-    rules = f"ct mark 1 tcp sport != {ports} tcp dport != {ports} drop\n"
-    rules += f"ct mark 0 tcp dport {ports} drop\nct mark 0 tcp sport {ports} drop"
-    ruleset = f"table inet partition {{\nchain input {{\ntype filter hook input priority 0\n{rules}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=ruleset, text=True, check=True)
-
-
-def wait_for_group_outage(cluster, group):
-    def is_unavailable():
-        return any(
-            entry["group"] == group and entry["redundancy"] == "unavailable" for entry in cluster.get_status()["groups"]
-        )
-
-    wait_until(is_unavailable, 30, f"outage of group {group}")
-    time.sleep(2)

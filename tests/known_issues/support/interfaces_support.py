@@ -1,8 +1,6 @@
 """Common code of the cases of connectors: a mock of Amazon S3, and nginx with the shipped configurations."""
 
 import getpass
-import hashlib
-import hmac
 import http.server
 import os
 import re
@@ -10,19 +8,12 @@ import signal
 import socket
 import subprocess
 import threading
-import time
 from pathlib import Path
-from urllib.parse import parse_qsl, quote, unquote, urljoin, urlsplit
-from xml.sax.saxutils import escape
+from urllib.parse import urljoin
 
-from tests.known_issues.support.local_cluster import (
-    LocalCluster,
-    check_setup,
-    format_response,
-    parse_playlist_uris,
-    send_request,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import LocalCluster, check_setup, wait_until
+from tests.support.gateway_playback import parse_playlist_uris
+from tests.support.http_requests import format_response, send_request
 
 ACCESS_KEY_ID, SECRET_ACCESS_KEY, SESSION_TOKEN = "dummy-key", "dummy/secret+key", "dummy/token+" * 100 + "="
 BUCKET, REGION = "films", "eu-west-1"
@@ -37,10 +28,6 @@ for variable_name in [name for name in os.environ if name.lower().endswith("_pro
 
 def create_cluster(*options):
     return LocalCluster("--group-size", 3, "--spares", 0, *options)
-
-
-def format_error(code, message):
-    return f"<Error><Code>{code}</Code><Message>{message}</Message></Error>"
 
 
 class QuietServer(http.server.ThreadingHTTPServer):
@@ -69,152 +56,6 @@ class QuietHandler(http.server.BaseHTTPRequestHandler):
             self.send_header(name, str(value))
         self.end_headers()
         self.wfile.write(body)
-
-    def send_range(self, content):
-        first, last = map(int, re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"]).groups())
-        last = min(last, len(content) - 1)
-        headers = {"Content-Range": f"bytes {first}-{last}/{len(content)}", "ETag": f'"{hash(content):x}"'}
-        self.send_body(206, content[first : last + 1], headers)
-
-
-class S3Handler(QuietHandler):
-    def send_xml(self, status, text):
-        self.send_body(status, (XML_DECLARATION + text).encode(), {"Content-Type": "application/xml"})
-
-    def send_s3_error(self, status, code, message):
-        self.send_xml(status, format_error(code, message))
-
-    def start_chunked_xml(self):
-        """Sends status 200 and the XML declaration, as S3 does before it processes CompleteMultipartUpload."""
-        self.send_response(200)
-        self.send_header("Transfer-Encoding", "chunked")
-        self.end_headers()
-        self.send_chunk(XML_DECLARATION)
-
-    def send_chunk(self, text):
-        """An empty `text` ends the body."""
-        self.wfile.write(f"{len(text):x}\r\n{text}\r\n".encode())
-
-    def is_signature_valid(self):
-        """Canonicalizes the decoded path and query as the specification of Signature Version 4 does."""
-        pattern = r"AWS4-HMAC-SHA256 Credential=[^/]+/(\S+), ?SignedHeaders=(\S+), ?Signature=(\w+)"
-        scope, signed_names, signature = re.fullmatch(pattern, self.headers["Authorization"]).groups()
-        required_names = {"host", *(name.lower() for name in self.headers if name.lower().startswith("x-amz-"))}
-        body_hash, names = hashlib.sha256(self.body).hexdigest(), sorted(signed_names.split(";"))
-        pairs = sorted((quote(name, safe=""), quote(value, safe="")) for name, value in self.query.items())
-        header_lines = "".join(f"{name}:{' '.join(self.headers[name].split())}\n" for name in names)
-        path, query = quote(unquote(urlsplit(self.path).path)), "&".join(map("=".join, pairs))
-        request = "\n".join([self.command, path, query, header_lines, ";".join(names), body_hash])
-        text = (
-            f"AWS4-HMAC-SHA256\n{self.headers['x-amz-date']}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
-        )
-        key = f"AWS4{SECRET_ACCESS_KEY}".encode()
-        for part in (self.headers["x-amz-date"][:8], REGION, "s3", "aws4_request", text):
-            key = hmac.digest(key, part.encode(), "sha256")
-        return (
-            key.hex() == signature
-            and required_names <= set(names)
-            and self.headers["x-amz-security-token"] == SESSION_TOKEN
-        )
-
-    def handle_request(self):
-        url = urlsplit(self.path)
-        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.key = unquote(url.path).removeprefix(f"/{BUCKET}").removeprefix("/")
-        self.query = dict(parse_qsl(url.query, keep_blank_values=True))
-        if "uploadId" in self.query:
-            operations = {"PUT": "UploadPart", "POST": "CompleteMultipartUpload", "DELETE": "AbortMultipartUpload"}
-        else:
-            operations = {"PUT": "PutObject", "POST": "CreateMultipartUpload", "DELETE": "DeleteObject"}
-        self.operation = operations.get(self.command, "GetObject" if self.key else "ListObjectsV2")
-        if not self.is_signature_valid():
-            return self.send_s3_error(403, "SignatureDoesNotMatch", "The request signature does not match.")
-        self.server.operations.append(self.operation)
-        if not self.server.intercept_request(self):
-            self.run_operation()
-
-    do_GET = do_PUT = do_POST = do_DELETE = handle_request
-
-    def complete_upload(self):
-        """Returns the XML element of the result."""
-        if (parts := self.server.uploads.pop(self.query["uploadId"], None)) is None:
-            return format_error("NoSuchUpload", "The specified upload does not exist.")
-        self.server.objects[self.key] = b"".join(part for _, part in sorted(parts.items()))
-        return '<CompleteMultipartUploadResult><ETag>"0-2"</ETag></CompleteMultipartUploadResult>'
-
-    def list_objects(self):
-        objects, prefix = self.server.objects, self.query["prefix"]
-        last_key = bytes.fromhex(self.query.get("continuation-token", "").strip("1/+=")[1:-1]).decode()
-        keys = sorted(key for key in objects if key.startswith(prefix) and key > last_key)
-        page = keys[:LIST_PAGE_SIZE]
-        text = "".join(f"<Contents><Key>{escape(key)}</Key><Size>{len(objects[key])}</Size></Contents>" for key in page)
-        text += f"<IsTruncated>{str(page != keys).lower()}</IsTruncated>"
-        if page != keys:
-            text += f"<NextContinuationToken>1/+x{page[-1].encode().hex()}x==</NextContinuationToken>"
-        self.send_xml(
-            200, f'<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">{text}</ListBucketResult>'
-        )
-
-    def run_operation(self):
-        objects, uploads = self.server.objects, self.server.uploads
-        entity_tag = {"ETag": f'"{hashlib.md5(self.body).hexdigest()}"'}
-        if "uploadId" in self.query and self.query["uploadId"] not in uploads:
-            return self.send_s3_error(404, "NoSuchUpload", "The specified upload does not exist.")
-        match self.operation:
-            case "ListObjectsV2":
-                self.list_objects()
-            case "GetObject" if self.key not in objects:
-                self.send_s3_error(404, "NoSuchKey", "The specified key does not exist.")
-            case "GetObject":
-                self.send_range(objects[self.key])
-            case "PutObject":
-                objects[self.key] = self.body
-                self.send_body(200, headers=entity_tag)
-            case "DeleteObject":
-                objects.pop(self.key, None)
-                self.send_body(204)
-            case "CreateMultipartUpload":
-                upload_id = f"a.b_c-{time.monotonic_ns()}"
-                uploads[upload_id] = {}
-                self.send_xml(
-                    200,
-                    f"<InitiateMultipartUploadResult><UploadId>{upload_id}</UploadId></InitiateMultipartUploadResult>",
-                )
-            case "UploadPart":
-                uploads[self.query["uploadId"]][int(self.query["partNumber"])] = self.body
-                self.send_body(200, headers=entity_tag)
-            case "CompleteMultipartUpload":
-                self.send_xml(200, self.complete_upload())
-            case "AbortMultipartUpload":
-                del uploads[self.query["uploadId"]]
-                self.send_body(204)
-
-
-class MockS3(QuietServer):
-    """One bucket. `intercept_request(handler)` returns True if it has sent the response itself."""
-
-    def __init__(self):
-        self.objects, self.uploads, self.operations = {}, {}, []
-        self.intercept_request = lambda handler: False
-        super().__init__(S3Handler)
-
-    def list_keys(self, directory):
-        return sorted(key for key in self.objects if f"/{directory}/" in key)
-
-    def run_cli(self, cluster, command, *options, timeout_s=90):
-        """Runs `backup` or `restore` on LOCATION, and returns (exit status, output)."""
-        config_path = cluster.directory / "s3.toml"
-        config_path.write_text(
-            f'endpoint = "http://{self.address}"\nregion = "{REGION}"\naccess_key_id = "{ACCESS_KEY_ID}"\n'
-            f'secret_access_key = "{SECRET_ACCESS_KEY}"\nsession_token = "{SESSION_TOKEN}"\n'
-        )
-        result = cluster.run_cli(command, LOCATION, "--s3-config", config_path, *options, timeout_s=timeout_s)
-        return result.returncode, re.sub(r"[0-9a-f]{64}", "HASH", result.stdout + result.stderr).strip()
-
-
-def ingest_multipart_title(cluster):
-    """Saves a title of about 12 MiB, which `backup` uploads in two parts."""
-    cluster.ingest_title("film", cluster.generate_film("film.mp4", 12, 8, 1))
 
 
 def list_gateway_addresses(cluster):

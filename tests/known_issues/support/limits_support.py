@@ -1,7 +1,6 @@
 """Common code of the scripts in limits/: runs scripts/run-scenario, and applies further faults to its processes."""
 
 import argparse
-import gzip
 import json
 import os
 import random
@@ -145,15 +144,6 @@ class ScenarioProcess:
                         signal.pidfd_send_signal(descriptor, signal_number)
                 time.sleep(duration_s * generator.uniform(1 - jitter, 1 + jitter))
 
-    def delay_system_calls(self, name, for_s, calls, delay_s):
-        """Delays the return of each of `calls`, a list separated by commas, in all threads of the server."""
-        command = ["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(self.find_process_id(name))]
-        command += ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_exit={round(delay_s * 1e6)}"]
-        tracer = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-        time.sleep(for_s)
-        tracer.terminate()
-        tracer.wait()
-
     def wait_for_report(self):
         self.process.wait()
         self._reader.join()
@@ -163,13 +153,3 @@ class ScenarioProcess:
         if self.fault_errors or not report_path.exists():
             raise RuntimeError(f"setup failed: {self.fault_errors} {''.join(self.progress_lines[-5:])}")
         return json.loads(report_path.read_text())
-
-    def list_history_events(self, *event_names):
-        """Returns (time in seconds, viewer, event, fields) for the viewers' events with one of `event_names`."""
-        events = []
-        for path in (self.kept_directory / "histories").iterdir():
-            with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as history:
-                for fields in map(str.split, history):
-                    if len(fields) > 2 and fields[2] in event_names:
-                        events.append((int(fields[0]) / 1e6, fields[1], fields[2], fields[3:]))
-        return sorted(events)

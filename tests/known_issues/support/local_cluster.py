@@ -1,25 +1,22 @@
 """Controls one temporary Stripecast cluster through the public CLI and HTTP API. Run from the project's root."""
 
 import fcntl
-import hashlib
-import http.client
 import json
 import os
-import re
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import tomllib
 from pathlib import Path
-from urllib.parse import urljoin, urlsplit
+from urllib.parse import urljoin
 
 from tests.support.programs import PROGRAM_DIRECTORY
+from tests.support.gateway_playback import parse_playlist_uris
+from tests.support.http_requests import format_response, send_request
 
 IS_CONTROL = "--control" in sys.argv
 SEGMENT_DURATION_S = 2
@@ -48,12 +45,6 @@ def exit_with_result(is_fixed, expected, actual):
     sys.exit(0 if is_fixed else 1)
 
 
-def exit_with_responses(responses, expected):
-    """Calls exit_with_result for `responses`, a map from URI to (status, content); each status must be 200."""
-    actual = ", ".join(f"{uri}: {format_response(*response)}" for uri, response in responses.items())
-    exit_with_result({status for status, _ in responses.values()} == {200}, expected, actual)
-
-
 def check_setup(condition, description):
     if not condition:
         raise RuntimeError(f"setup failed: {description}")
@@ -73,18 +64,6 @@ def wait_until(predicate, timeout_s, description=None, interval_s=0.1):
     if description:
         raise TimeoutError(f"setup failed: no '{description}' within timeout_s={timeout_s}")
     return None
-
-
-def sleep_until(monotonic_time):
-    time.sleep(max(0, monotonic_time - time.monotonic()))
-
-
-def parse_playlist_uris(playlist):
-    return [line for line in playlist.decode().splitlines() if line and not line.startswith("#")]
-
-
-def compute_sha256(path):
-    return hashlib.sha256(Path(path).read_bytes()).hexdigest()
 
 
 def run_command(*arguments):
@@ -107,73 +86,6 @@ def enter_private_namespaces():
     run_command("ip", "link", "set", "lo", "up")
 
 
-def format_response(status, content):
-    if status == 200:
-        return "HTTP 200"
-    error = content.get("error", content) if isinstance(content, dict) else content[:160]
-    message = error.get("message", error) if isinstance(error, dict) else error
-    return f"HTTP {status} ({message})" if status else f"no response ({message})"
-
-
-def send_request(address, method, path, body=None, token=None, timeout_s=10):
-    """Returns (HTTP status, parsed JSON or bytes); the status is 0 after a transport error.
-
-    A GET follows redirects, always on `address`.
-    """
-    connection = http.client.HTTPConnection(address, timeout=timeout_s)
-    try:
-        payload = body if isinstance(body, (bytes, type(None))) else json.dumps(body)
-        connection.request(method, path, payload, {"Authorization": f"Bearer {token}"} if token else {})
-        response = connection.getresponse()
-        content = response.read()
-        if method == "GET" and response.status in (301, 302, 303, 307, 308):
-            target = urlsplit(urljoin(path, response.getheader("location")))._replace(scheme="", netloc="")
-            return send_request(address, method, target.geturl(), None, token, timeout_s)
-        is_json = content and "json" in response.getheader("content-type", "")
-        return response.status, json.loads(content) if is_json else content
-    except (OSError, http.client.HTTPException) as error:
-        return 0, {"error": repr(error)}
-    finally:
-        connection.close()
-
-
-class MockNameserver:
-    """Resolves every name to 127.0.0.1, and to `ipv6_address` if it is set. Drops queries while `is_silent`."""
-
-    def __init__(self, address):
-        self.address, self.is_silent, self.ipv6_address = address, False, None
-        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.socket.bind((address, 53))
-        threading.Thread(target=self.answer_queries, daemon=True).start()
-
-    def answer_queries(self):
-        while True:
-            query, peer = self.socket.recvfrom(512)
-            if self.is_silent:
-                continue
-            question_end = query.index(0, 12) + 5
-            [record_type] = struct.unpack_from(">H", query, question_end - 4)
-            records = {1: socket.inet_aton("127.0.0.1")}  # Type 1 is A, and type 28 is AAAA.
-            if self.ipv6_address:
-                records[28] = socket.inet_pton(socket.AF_INET6, self.ipv6_address)
-            data = records.get(record_type)
-            answer = b"\xc0\x0c" + struct.pack(">HHIH", record_type, 1, 3600, len(data)) + data if data else b""
-            header = query[:2] + struct.pack(">HHHHH", 0x8180, 1, bool(data), 0, 0)
-            self.socket.sendto(header + query[12:question_end] + answer, peer)
-
-
-def start_nameservers(nameserver_count):
-    """Enters private namespaces, and returns the mock nameservers that /etc/resolv.conf lists there, in order."""
-    enter_private_namespaces()
-    nameservers = [MockNameserver(f"127.0.0.{53 + index}") for index in range(nameserver_count)]
-    resolver_config = "".join(f"nameserver {nameserver.address}\n" for nameserver in nameservers)
-    for path, content in (("/etc/resolv.conf", resolver_config), ("/etc/nsswitch.conf", "hosts: files dns\n")):
-        with tempfile.NamedTemporaryFile("w", buffering=1) as config_file:
-            config_file.write(content)
-            run_command("mount", "--bind", config_file.name, path)
-    return nameservers
-
-
 class Player:
     """One `stripecast play --json` process."""
 
@@ -184,16 +96,6 @@ class Player:
             self.process = cluster.spawn_cli(
                 "play", title, *options, "--json", "-o", self.output_path, stdout=subprocess.DEVNULL, stderr=event_file
             )
-
-    def list_events(self, event_type):
-        events = map(json.loads, re.findall(r"^\{.*\}\n", self.event_path.read_text(), re.MULTILINE))
-        return [event for event in events if event.get("event") == event_type]
-
-    def wait_for_event(self, event_type):
-        return wait_until(lambda: self.list_events(event_type), 20, f"{event_type} event")[0]
-
-    def has_stall_or_error(self):
-        return bool(self.list_events("stall") or self.list_events("error"))
 
 
 class Playback:
@@ -226,23 +128,6 @@ class Playback:
         variant_uris = parse_playlist_uris(self.fetch_required_file("master.m3u8"))
         check_setup(variant_uris, "master.m3u8 lists no variant")
         return variant_uris
-
-    def fetch_variant_segment(self, variant_uri, segment_index):
-        """Returns the response for the segment, or for its playlist if that request fails."""
-        status, content = self.fetch_file(variant_uri)
-        if status != 200:
-            return status, content
-        return self.fetch_file(urljoin(urljoin(self.path, variant_uri), parse_playlist_uris(content)[segment_index]))
-
-    def play_from_start(self, duration_s):
-        """Fetches rendition 0 in real time, one segment ahead, and returns the index of the next segment."""
-        start_time, segment_count = time.monotonic(), duration_s // SEGMENT_DURATION_S + 2
-        for index in range(segment_count):
-            sleep_until(start_time + (index - 1) * SEGMENT_DURATION_S)
-            for track in (0, 1):
-                self.fetch_required_file(f"0/{track}/{index}.m4s")
-        sleep_until(start_time + duration_s)
-        return segment_count
 
 
 class LocalCluster:
@@ -355,10 +240,6 @@ class LocalCluster:
         status, content = self.call_api("GET", f"/v1/titles/{title}")
         return sorted(replica["replica"]["group"] for replica in content["replicas"]) if status == 200 else None
 
-    def count_replicas(self):
-        status, content = self.call_api("GET", "/v1/catalog")
-        return {group["group"]: group["replica_count"] for group in content["groups"]} if status == 200 else {}
-
     def wait_for_redundancy(self, group_count, timeout_s=60):
         wait_until(
             lambda: [(group["redundancy"], group["has_stale_address"]) for group in self.get_status()["groups"]]
@@ -366,9 +247,6 @@ class LocalCluster:
             timeout_s,
             f"{group_count} groups with full redundancy",
         )
-
-    def wait_for_catalog(self):
-        wait_until(lambda: self.call_api("GET", "/v1/titles")[0] == 200, 60, "title listing")
 
     def get_process_id(self, name):
         """Returns the id of the process that holds this cluster's lock file for `name`, or None."""
@@ -500,22 +378,3 @@ class LocalCluster:
 
     def ingest_title(self, title, *paths_and_options):
         return json.loads(self.run_cli("ingest", *paths_and_options, "--title", title, "--json", check=True).stdout)[0]
-
-    def ingest_two_renditions(self, title, duration_s, *options, seed=1):
-        """Rendition 0 has 0.7 Mbit/s, and rendition 1 has 2 Mbit/s."""
-        low_film = self.generate_film("low.mp4", duration_s, 0.7, seed)
-        return self.ingest_title(title, low_film, self.generate_film("high.mp4", duration_s, 2, seed), *options)
-
-    def export_sha256(self, title, timeout_s=40):
-        """Returns the SHA-256 of the export of `title`, or a text that starts with 'error'."""
-        try:
-            result = subprocess.run(
-                self.build_command("export", title, "-o", "-"), capture_output=True, timeout=timeout_s
-            )
-        except subprocess.TimeoutExpired:
-            return f"error: no exit within timeout_s={timeout_s}"
-        return (
-            f"error: {result.stderr.decode().strip()}"
-            if result.returncode
-            else hashlib.sha256(result.stdout).hexdigest()
-        )

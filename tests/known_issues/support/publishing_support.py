@@ -9,14 +9,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import unquote, urljoin, urlsplit
 
-from tests.known_issues.support.local_cluster import (
-    LocalCluster,
-    check_setup,
-    format_response,
-    parse_playlist_uris,
-    send_request,
-    wait_until,
-)
+from tests.known_issues.support.local_cluster import LocalCluster, check_setup, wait_until
+from tests.support.gateway_playback import parse_playlist_uris
+from tests.support.http_requests import format_response, send_request
 
 ENCODER_OPTIONS = "-c:v libx264 -preset veryfast -g 50 -sc_threshold 0 -pix_fmt yuv420p -c:a aac"
 

@@ -11,11 +11,11 @@ import os
 import random
 import tempfile
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.known_issues.support.local_cluster import check_setup, format_response, run_command
+from tests.known_issues.support.local_cluster import check_setup, run_command
 from tests.support.programs import PROGRAM_DIRECTORY
+from tests.support.http_requests import format_response
 
 DAY_S = 86400
 MAX_BATCH_BYTES = 600 << 10
@@ -51,42 +51,6 @@ class ApiConnection:
             time.sleep(0.1)
         check_setup(response[0] == 200, f"{method} {path}: {format_response(*response)}")
         return response[1]
-
-
-def run_in_processes(function, process_count):
-    """Returns [function(0), function(1), ...], each from a forked process."""
-    context = multiprocessing.get_context("fork")
-    pipes = [context.Pipe(duplex=False) for _ in range(process_count)]
-
-    def send_result(index):
-        try:
-            pipes[index][1].send((function(index), None))
-        except Exception as error:
-            pipes[index][1].send((None, repr(error)))
-
-    processes = [context.Process(target=send_result, args=(index,), daemon=True) for index in range(process_count)]
-    for process in processes:
-        process.start()
-    results = [receiver.recv() for receiver, _ in pipes]
-    for process in processes:
-        process.join()
-    check_setup(not any(error for _, error in results), [error for _, error in results])
-    return [result for result, _ in results]
-
-
-def call_in_bulk(addresses, token, count, make_call, process_count=2, thread_count=24):
-    """Calls `make_call(connection, index)` for each index below `count`, and returns a Counter of the results."""
-    stride = process_count * thread_count
-
-    def run_thread(offset):
-        connection = ApiConnection(addresses[offset % len(addresses)], token)
-        return Counter(make_call(connection, index) for index in range(offset, count, stride))
-
-    def run_process(process_index):
-        with ThreadPoolExecutor(thread_count) as pool:
-            return sum(pool.map(run_thread, range(process_index, stride, process_count)), Counter())
-
-    return sum(run_in_processes(run_process, process_count), Counter())
 
 
 def encode_varint(value):
@@ -146,32 +110,6 @@ def post_records(connection, records, title_names, is_for_shards, import_id=(1 <
             "is_for_shards": is_for_shards,
         }
         connection.call_required_api("POST", "/v1/positions", body, timeout_s=120)
-
-
-class LatencyProbe:
-    """Requests `path` from each address every 50 ms, in a process of its own, and reports the longest waits."""
-
-    def __init__(self, addresses, path="/healthz"):
-        context = multiprocessing.get_context("fork")
-        self.stop_event, self.max_waits_s = context.Event(), context.Array("d", len(addresses))
-        self.process = context.Process(target=self.run_threads, args=(addresses, path), daemon=True)
-        self.process.start()
-
-    def run_threads(self, addresses, path):
-        def probe_address(index):
-            connection = ApiConnection(addresses[index], timeout_s=120)
-            while not self.stop_event.wait(0.05):
-                start_time = time.monotonic()
-                connection.call_api("GET", path)
-                self.max_waits_s[index] = max(self.max_waits_s[index], time.monotonic() - start_time)
-
-        with ThreadPoolExecutor(len(addresses)) as pool:
-            list(pool.map(probe_address, range(len(addresses))))
-
-    def stop_probing(self):
-        self.stop_event.set()
-        self.process.join()
-        return [round(wait_s, 2) for wait_s in self.max_waits_s]
 
 
 def build_crc_table():
