@@ -92,9 +92,14 @@ def test_playback_leaves_a_lost_group_without_removed_video_and_audio(
     cluster.kill_processes(*list_group_nodes(cluster, group)[:failed_node_count])
 
     def has_moved() -> bool:
-        """The surviving nodes may have the segments' units, so a response alone shows no move."""
+        """The surviving nodes may have the segments' units, so a response alone shows no move.
+
+        Until the move, the stream's position is in a group without a read quorum, so its lookup gets HTTP 503.
+        """
         can_play = all(playback.fetch_file(path, 30)[0] == 200 for path in paths)
-        return can_play and get_stream(cluster, playback.stream_id).get("group", group) != group
+        status, stream = cluster.call_api("GET", f"/v1/streams/{playback.stream_id}")
+        assert status in (200, 503), stream
+        return can_play and status == 200 and stream.get("group", group) != group
 
     wait_until(has_moved, "the playback continues in another group", 40)
     assert all(playback.fetch_file(f"{track}/25.m4s")[0] == 200 for track in ("1/0", "0/1"))
