@@ -214,7 +214,7 @@ Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json
         CallRpc(context_.headend.rpc_client, address, proto::RefreshCatalogRequest(), kRefreshTimeout), group);
   }
   const std::pair change(context_.store.state().stamp().epoch(), context_.store.index().entries().at(name).sequence);
-  Result<> replicated = co_await marker_sender_.SendTitleMarkers(title, /*may_change_tracks=*/true);
+  Result<> replicated = co_await marker_sender_.SendTitleMarkers(title, /*is_media_change=*/true);
   for (const auto& refresh : refreshes) {
     const Result<> refreshed = co_await refresh.first;
     if (refreshed || !refresh.second || !replicated || HasOwnerRead(*refresh.second, change)) continue;

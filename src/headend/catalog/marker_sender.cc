@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/hash.h"
 #include "headend/catalog/title_copy.h"
 #include "protocol/group_config.h"
 #include "rpc/rpc_tasks.h"
@@ -49,6 +50,10 @@ bool HasFewerCopiesThanPredecessor(const proto::TitleRecord& title) {
          earlier_groups.size();
 }
 
+bool AwaitsWithdrawal(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  return replica.version() < title.current_version() && IsRetiring(replica) && replica.needs_marker_quorum();
+}
+
 size_t CountWaitingReplicas(const proto::TitleRecord& title) {
   return std::ranges::count_if(title.replicas(), [&title](const proto::ReplicaRecord& replica) {
     return IsServing(replica) && AwaitsAddedTrack(title, replica.info().group());
@@ -73,6 +78,21 @@ Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::Put
                         request.target().group(), stored.error().message);
   }
   co_return {};
+}
+
+ReplicaId MakeRightsTombstoneId(const proto::TitleRecord& title, const proto::GroupConfig& group) {
+  return ReplicaId{MixHash(title.title_id(), group.group_id())};
+}
+
+proto::ReplicaMarker MakeRightsTombstone(proto::TitleRecord title, const proto::GroupConfig& group) {
+  uint64_t named_version = GetNamedVersion(title);
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    if (AwaitsWithdrawal(title, replica)) named_version = std::min(named_version, replica.version());
+  }
+  AddTombstone(title, MakeRightsTombstoneId(title, group), group);
+  proto::ReplicaMarker marker = MakeMarker(title, *title.replicas().rbegin());
+  marker.set_current_version(named_version);
+  return marker;
 }
 
 bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
@@ -230,7 +250,7 @@ bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord
   return is_active;
 }
 
-Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool may_change_tracks) {
+Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool is_media_change) {
   const proto::CatalogStamp stamp = context_.store.state().stamp();
   Result<> result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
   if (result) result = context_.store.CheckEpoch(stamp.epoch());
@@ -248,9 +268,12 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title, bool may_change_
     result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
   } while (result && CountWaitingReplicas(title) < waiting_count);
   if (!IsCurrentVersionDurable(title)) co_return result;
-  if (may_change_tracks && !result && IsTrackChangePending(title)) co_return result;
+  if (is_media_change && !result && IsTrackChangePending(title)) co_return result;
   if (!witnessed) co_return witnessed;
-  if (auto checked = CheckSuccessor(title); !checked) co_return checked;
+  if (auto checked = CheckSuccessor(title); !checked) {
+    if (is_media_change) co_return checked;
+    co_return co_await SendRightsToPredecessors(std::move(title), stamp);
+  }
   if (confirmed) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/false);
   co_return IsWithdrawalPending(title) ? result : Result<>();
 }
@@ -259,9 +282,32 @@ Task<> MarkerSender::StorePreparation(proto::TitleRecord title) {
   for (auto& replica : *title.mutable_replicas()) {
     if (IsServing(replica) && replica.pending_marker_revision() != 0) replica.set_needs_marker_quorum(true);
   }
-  const Result<> stored = co_await SendTitleMarkers(std::move(title), /*may_change_tracks=*/false);
+  const Result<> stored = co_await SendTitleMarkers(std::move(title), /*is_media_change=*/false);
   // Only the revisions of confirmed states are ordered.
   co_return stored ? detector_.CheckQuorum() : stored;
+}
+
+Task<> MarkerSender::SendRightsToPredecessors(proto::TitleRecord title, proto::CatalogStamp stamp) {
+  std::map<GroupIndex, Task<>> calls;
+  Result<> result;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const GroupIndex index = replica.info().group();
+    if (!AwaitsWithdrawal(title, replica) || calls.contains(index)) continue;
+    const GroupView* group = context_.cluster.FindGroup(index);
+    if (group == nullptr) {
+      result = MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", index);
+      continue;
+    }
+    proto::PutMarkersRequest request;
+    *request.add_markers() = MakeRightsTombstone(title, group->config);
+    *request.mutable_stamp() = stamp;
+    calls.emplace(index, PutMarkers(context_.headend.rpc_client, group->config, std::move(request)));
+  }
+  for (const auto& call : calls) {
+    const Result<> stored = co_await call.second;
+    if (!stored) result = stored;
+  }
+  co_return result;
 }
 
 Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving) {

@@ -11,6 +11,12 @@ namespace stripecast {
 // Waits for every node of `group`, and fails unless a write quorum has stored the markers.
 Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request);
 
+// It is the same for each command, so that a node keeps one such tombstone for a title.
+ReplicaId MakeRightsTombstoneId(const proto::TitleRecord& title, const proto::GroupConfig& group);
+// Returns a tombstone without a replica, which gives `group` the rights and the preparation of `title`. It withdraws no
+// version: while IsWithdrawalPending holds, it names the earliest replaced one, which any later version overrides.
+proto::ReplicaMarker MakeRightsTombstone(proto::TitleRecord title, const proto::GroupConfig& group);
+
 // Delivers commit markers and tombstones to the nodes. A marker stays pending in the catalog until every current holder
 // of a slot has it, so delivery survives the failure of nodes and head-ends.
 //
@@ -33,8 +39,9 @@ class MarkerSender {
 
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
   // publication or deletion of the last version, and the withdrawal of all others, would survive the loss of etcd.
-  // With `may_change_tracks`, it also fails while IsTrackChangePending holds.
-  Task<> SendTitleMarkers(proto::TitleRecord title, bool may_change_tracks);
+  // With `is_media_change`, it also fails while IsTrackChangePending holds. Without it, a replaced version that must
+  // stay is no failure, and its groups get a MakeRightsTombstone instead of the withdrawal.
+  Task<> SendTitleMarkers(proto::TitleRecord title, bool is_media_change);
   // Does the same, but succeeds only once the title's preparation would survive that loss too. One group with
   // each part suffices, because a restore reads every group and takes the count of the latest marker.
   Task<> StorePreparation(proto::TitleRecord title);
@@ -69,6 +76,8 @@ class MarkerSender {
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.
   Task<> SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving);
+  // Stores a MakeRightsTombstone in each group that would serve a replaced version after a loss of etcd.
+  Task<> SendRightsToPredecessors(proto::TitleRecord title, proto::CatalogStamp stamp);
   // `group_count` groups share the work of one call.
   void SendGroupMarkers(const GroupView& group, size_t group_count);
   // Adds the pending markers of `title` to `requests`, or records their delivery. Returns whether the title now waits

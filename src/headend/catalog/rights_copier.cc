@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/hash.h"
 #include "base/quote.h"
 #include "headend/catalog/marker_sender.h"
 #include "protocol/catalog_stamp.h"
@@ -14,11 +13,6 @@ constexpr size_t kRightsGroupCount = 2;
 // For one step.
 constexpr size_t kMaxScannedTitleCount = 4096;
 constexpr size_t kMaxCopyCount = 60;
-
-// It is the same for each command, so that a node keeps one such tombstone for a title.
-ReplicaId MakeTombstoneId(const proto::TitleRecord& title, const GroupView& group) {
-  return ReplicaId{MixHash(title.title_id(), group.config.group_id())};
-}
 
 }  // namespace
 
@@ -40,7 +34,8 @@ const GroupView* RightsCopier::FindTargetGroup(const proto::TitleRecord& title) 
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (holders.contains(index) || group.config.is_draining() || !group.IsReadable() || !context_.IsRestored(group))
       continue;
-    if (target == nullptr || MakeTombstoneId(title, group) > MakeTombstoneId(title, *target)) target = &group;
+    if (target == nullptr || MakeRightsTombstoneId(title, group.config) > MakeRightsTombstoneId(title, target->config))
+      target = &group;
   }
   return target;
 }
@@ -57,9 +52,8 @@ Task<> RightsCopier::CopyRights(proto::TitleRecord title) {
   }
   if (target == nullptr) co_return {};
   const proto::GroupConfig group = target->config;
-  AddTombstone(title, MakeTombstoneId(title, *target), group);
   proto::PutMarkersRequest request;
-  *request.add_markers() = MakeMarker(title, *title.replicas().rbegin());
+  *request.add_markers() = MakeRightsTombstone(title, group);
   *request.mutable_stamp() = context_.store.state().stamp();
 
   // 2. Send it, as any marker, only from a confirmed state.
