@@ -31,3 +31,21 @@ Real processes with TLS on three cores of a host with a load of 110 to 250, one 
 | A gateway fetches nothing ahead for a loader | not run | 2, 8.0 s; both are waits of under 11 s | 0, 7.6 s |
 
 Only a start that the node itself has failed keeps its rank. If a cancelled or a concurrent request did, a client could hold the head of the queue for free. The loader does not need more, since it keeps its oldest request open.
+
+## The spacing of jumps
+
+The spacing made [a seek's second unit late](bugs/discarded-unit-delays-a-second-unit.md). These are the refusals of 60 admissions in `GreedyStreamTest`, for 4 × 1, 5 × 1 and 4 × 4 looping requests:
+
+| Option | Loops with `deadline_ms=0` | With `deadline_ms=2000` |
+|---|---|---|
+| Any jump with a deadline may come one unit early | 5, 11, 5 | not run |
+| It may come as early as its deadline is away, up to one unit (chosen) | 0, 0, 0 | 5, 10, 5 |
+
+**Cost.** A loop that claims 2 s looks like a viewer who seeks twice. Four or five such streams on one link of 10 Mbit/s pause admission for up to 1 s, until their three jumps are spent. A stall is worse.
+
+## What failed
+
+The last seeks of a burst beside a dead node wait for the busiest node, whose link is nearly full with the streams that play again. I made nodes ask early seekers to withhold their first frame for twice the backlog of starts,
+up to 3 s, to leave more capacity to the late ones. The p99 wait was 5.5 and 6.1 s on seeds 1 and 3, against 4.1 and 6.9 s without it, and one viewer still waited 10.8 s. It was not kept.
+
+Not tried: a gateway's fetch continues after the loader has cancelled its request, and a gateway does not know the deadline of a loader's request, so it mostly fetches it as a seek.

@@ -5,7 +5,7 @@ export const MAX_WITHHOLDING_MS = 4000;
 /** The segments of video and audio begin within this time of each other. */
 const ALIGNMENT_SECONDS = 0.25;
 const MAX_SEGMENT_SECONDS = 12;
-/** Nodes treat any shorter time to a deadline as this one. */
+/** The least time that a pushed unit has until it plays. It bounds a lead while the playhead may not be set yet. */
 const MIN_NODE_LEAD_SECONDS = 3;
 /** Nodes give a unit only spare capacity until it is due within this time. */
 const SCHEDULED_LEAD_MS = 6000;

@@ -1,6 +1,7 @@
 // When the transfer of one file asks another server. This module has no clock and no I/O. Times are in milliseconds.
 // tools/load/http/transfer_policy.h has the same rules, and docs/loader-protocol.md explains them.
 
+// src/protocol/deadlines.h has these two times, and those of the nodes that must agree with them.
 export const SILENCE_TIMEOUT_MS = 750;
 /** Nodes may queue a unit until 1.5 s before its deadline, so an earlier silence is no fault. */
 export const FAILOVER_SLACK_MS = 1400;

@@ -98,8 +98,11 @@ TimePoint RequestTracker::ChargeJump(const Request& request, Follower& follower)
   if (balance < 1) return TimePoint::max();
   // Jumps are never reserved faster than their units play.
   const TimePoint start_time = std::max(follower.jump_end_time, now);
-  follower.jump_end_time = start_time + request.replica->manifest.timeline.GetDuration(request.unit);
-  return start_time;
+  const Duration unit_duration = request.replica->manifest.timeline.GetDuration(request.unit);
+  follower.jump_end_time = start_time + unit_duration;
+  // A unit that is due later needs less delay to follow the previous one. So the second unit of a seek keeps its
+  // deadline, even if the unit that the seek has discarded was a jump too.
+  return std::max(start_time - std::min(request.deadline.value_or(0s), unit_duration), now);
 }
 
 Result<std::shared_ptr<const RenditionMedia>> RequestTracker::GetMedia(const ReplicaHandle& replica) {

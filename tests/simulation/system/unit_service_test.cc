@@ -354,6 +354,14 @@ TEST_F(QueuedSeekTest, AFailoverArrivesBeforeItsUnitPlays) {
   EXPECT_LT(wait, 1400ms);
 }
 
+TEST_F(QueuedSeekTest, TheUnitThatASeekHasDiscardedDoesNotDelayItsSecondUnit) {
+  AdmitStreams(16);
+  QueueOtherSeeks(GetHolder(grant_, 1));
+  // Both requests are jumps at this node: the stream's first one, and one that does not follow it.
+  ASSERT_EQ(FetchStatus(grant_, 1, "deadline_ms=1000"), 200);
+  EXPECT_LT(MeasureFetchSeconds(grant_, 1, "deadline_ms=2000"), ToSeconds(750ms));
+}
+
 TEST_F(UnitServiceTest, OnlyATicketForDirectDeliveryIsServed) {
   for (const Adaptivity& adaptivity : {Adaptivity(), Adaptivity{.is_adaptive = true}}) {
     const StreamGrant grant =
