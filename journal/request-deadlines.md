@@ -43,6 +43,17 @@ The spacing made [a seek's second unit late](bugs/discarded-unit-delays-a-second
 
 **Cost.** A loop that claims 2 s looks like a viewer who seeks twice. Four or five such streams on one link of 10 Mbit/s pause admission for up to 1 s, until their three jumps are spent. A stall is worse.
 
+## Results
+
+With all changes, at a load of 70 to 115 on 32 cores, one run for each seed:
+
+| Scenario | Seeds | Underruns | Waits over 10 s | p99 seek wait, s |
+|---|---|---|---|---|
+| Late | 1, 3 | 0, 0 | 0, 0 | 4.2, 2.2 |
+| Starve | 1, 2, 3, 4 | 0, 0, 0, 0 | 0, 0, 3, 2 | 7.3, 6.3, 11.7, 9.8 |
+
+**The second scenario remains open,** although it passed on its own seed: a few seeks wait for up to 12 s.
+
 ## What failed
 
 The last seeks of a burst beside a dead node wait for the busiest node, whose link is nearly full with the streams that play again. I made nodes ask early seekers to withhold their first frame for twice the backlog of starts,

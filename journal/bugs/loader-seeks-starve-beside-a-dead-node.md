@@ -14,4 +14,6 @@
 **Fix.** Only a scheduled chain times out after 6 s, and a start's after 20 s. The retry of a start that the node has failed keeps the first arrival time and is no jump. Jumps are measured against the player's own
 previous request. A gateway fetches only the unit that a loader requests. See [the decision](../request-deadlines.md).
 
+**Still open.** In two of four seeds, two or three seeks wait for 10 to 12 s.
+
 **Test.** `QueuedSeekTest.AChainWaitsForItsTurn`, `ASeekKeepsItsRankThroughRetries` and `GatewayFallbackTest`. Only the scenario `loader_seek_starves_beside_dead_node.json` shows the third cause.
