@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/task.h"
 #include "erasure/manifest.h"
 #include "erasure/unit_source.h"
 #include "io/runtime.h"
@@ -52,6 +53,8 @@ struct IngestRequest {
   std::optional<proto::TitleIdentity> identity;
   // Optional. It runs on a worker after the upload, and its failure prevents the publication.
   std::function<Result<>()> check_sources;
+  // Optional. It runs on the loop just before each attempt's publication, which its failure prevents.
+  std::function<Task<>()> prepare_publication;
 };
 
 struct IngestResult {

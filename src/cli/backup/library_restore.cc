@@ -130,19 +130,26 @@ class LibraryRestore {
   Task<> RestoreTitle(const Snapshot::Title& title, TitleState state, ProgressObserver on_progress) {
     const bool has_other_content = state.present.has_other_content;
     if (has_other_content && !options_.is_replacing) co_return MakeConflictError();
-    Result<> result = co_await RestoreTitleSettings(session_.GetHeadends(), title, state.present,
-                                                    /*precedes_title=*/true, options_.is_replacing);
+    const std::function<Task<>()> restore_window = [&] {
+      return RestoreTitleSettings(session_.GetHeadends(), title, state.present, /*precedes_title=*/true,
+                                  options_.is_replacing);
+    };
+    // Other content keeps its window during the upload, which may take long or fail.
+    const std::function<Task<>()> prepare_publication = has_other_content ? restore_window : nullptr;
+    Result<> result;
+    if (!has_other_content) result = co_await restore_window();
     if (result && state.is_intact) {
       ++report_.unchanged_title_count;
     } else if (result) {
-      result = co_await IngestObject(title, has_other_content, std::move(on_progress));
+      result = co_await IngestObject(title, has_other_content, std::move(on_progress), prepare_publication);
     }
     if (!result) co_return result;
     co_return co_await RestoreTitleSettings(session_.GetHeadends(), title, state.present, /*precedes_title=*/false,
                                             options_.is_replacing);
   }
 
-  Task<> IngestObject(const Snapshot::Title& title, bool is_replacing, ProgressObserver on_progress) {
+  Task<> IngestObject(const Snapshot::Title& title, bool is_replacing, ProgressObserver on_progress,
+                      std::function<Task<>()> prepare_publication) {
     const Snapshot::Object& object = title.object();
     if (const Result<> checked = CatchError([&] { CheckObjectSize(objects_, object); }); !checked) co_return checked;
     const auto opening =
@@ -153,6 +160,7 @@ class LibraryRestore {
     request.replace = is_replacing;
     if (title.has_identity()) request.identity = title.identity();
     request.on_progress = std::move(on_progress);
+    request.prepare_publication = std::move(prepare_publication);
     const auto saved = co_await CallAsync<IngestResult>(&TitleClient::IngestTitle, *client_, request);
     if (!saved && saved.error().code == ErrorCode::kInvalidArgument)
       co_return MakeError(ErrorCode::kInvalidArgument, "{}: {}", opened->first.path, saved.error().message);

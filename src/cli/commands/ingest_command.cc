@@ -198,11 +198,6 @@ class IngestCommand {
       PrintLine(fmt::format("Restored {} revocation{} that the cluster lacked", revocation_count,
                             revocation_count == 1 ? "" : "s"));
     }
-    for (PlannedTitle& title : plan_.titles) {
-      if (!title.validity || !title.first_backup) continue;
-      title.validity =
-          WaitForResult(session, RestoreWindow(session.GetHeadends(), title.name, *title.first_backup, is_replacing_));
-    }
     const auto client =
         TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken(), publish_query_);
     std::optional<TitleEncoder> encoder;
@@ -213,12 +208,17 @@ class IngestCommand {
     size_t started_count = 0;
     for (size_t reported_count = 0; reported_count < plan_.titles.size(); ++reported_count) {
       while (started_count < std::min(reported_count + job_count_, plan_.titles.size())) {
-        StartTitle(session.GetRuntime().loop, *client, encoder, started_count++);
+        StartTitle(session, *client, encoder, started_count++);
       }
       if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
       auto finished = finished_.extract(finished_.begin());
       Result<IngestResult>& result = finished.mapped();
-      if (const PlannedTitle& title = plan_.titles[finished.key()]; result) {
+      const PlannedTitle& title = plan_.titles[finished.key()];
+      if (result && result->was_already_saved && title.first_backup) {
+        const Result<> restored = WaitForResult(session, RestoreBackupWindow(session, title));
+        if (!restored) result = ForwardError(restored);
+      }
+      if (result) {
         result->warnings.insert(result->warnings.begin(), title.warnings.begin(), title.warnings.end());
         ReportWarningsToWorker(result->warnings);
         result = CompleteTitle(session, *client, title, std::move(*result));
@@ -227,6 +227,11 @@ class IngestCommand {
     }
     context.PrintResult(results_, "");
     if (failure_count_ > 0) ThrowError("{} of {} titles were not saved", failure_count_, plan_.titles.size());
+  }
+
+  // It must not precede the upload, whose failure would leave the present content with a narrower window.
+  [[nodiscard]] Task<> RestoreBackupWindow(ClientSession& session, const PlannedTitle& title) const {
+    return RestoreWindow(session.GetHeadends(), title.name, title.first_backup.value_or(""), is_replacing_);
   }
 
   // An earlier attempt of the job has published the video. Saving it again would undo what has happened to the title
@@ -258,7 +263,8 @@ class IngestCommand {
     if (worker_process_id_ != 0) PrintLine(SerializeJson({{"warnings", warnings}}));
   }
 
-  void StartTitle(EventLoop& loop, TitleClient& client, std::optional<TitleEncoder>& encoder, size_t index) {
+  void StartTitle(ClientSession& session, TitleClient& client, std::optional<TitleEncoder>& encoder, size_t index) {
+    EventLoop& loop = session.GetRuntime().loop;
     PlannedTitle& title = plan_.titles[index];
     auto store_result = [this, index](Result<IngestResult> result) {
       UpdateProgress(index, 1);
@@ -273,6 +279,8 @@ class IngestCommand {
     }
     IngestRequest request = title.MakeRequest();
     request.replace = is_replacing_;
+    if (title.first_backup)
+      request.prepare_publication = [this, &session, &title] { return RestoreBackupWindow(session, title); };
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
       UpdateProgress(index, done_bytes < total_bytes ? static_cast<double>(done_bytes) / total_bytes : 1);
     };

@@ -21,11 +21,12 @@ constexpr Duration kOtherGroupTimeout = 2s;
 class Ingest {
  public:
   Ingest(const TitleContext& context, proto::BeginIngestRequest request, IngestContent& content,
-         ProgressObserver on_progress)
+         ProgressObserver on_progress, std::function<Task<>()> prepare_publication)
       : context_(context),
         begin_request_(std::move(request)),
         content_(content),
-        on_progress_(std::move(on_progress)) {}
+        on_progress_(std::move(on_progress)),
+        prepare_publication_(std::move(prepare_publication)) {}
 
   Task<IngestResult> RunAttempts() {
     Result<IngestResult> result;
@@ -145,6 +146,10 @@ class Ingest {
       co_return std::move(attempt.result());
     }
 
+    if (prepare_publication_) {
+      const Result<> prepared = co_await prepare_publication_();
+      if (!prepared) co_return ForwardError(prepared);
+    }
     // The base makes a repetition fail, and its caller then looks at the title.
     if (begin_request_.base_version() == 0) RecordPublishAttempt(grant, *request);
     const auto publish = [&] {
@@ -163,6 +168,7 @@ class Ingest {
   proto::BeginIngestRequest begin_request_;
   IngestContent& content_;
   ProgressObserver on_progress_;
+  std::function<Task<>()> prepare_publication_;
   int failure_count_ = 0;
   bool has_source_failed_ = false;
 };
@@ -197,8 +203,9 @@ bool IngestAttempt::HasClusterFailed() const {
 }
 
 Task<IngestResult> RunIngestAttempts(const TitleContext& context, proto::BeginIngestRequest request,
-                                     IngestContent& content, ProgressObserver on_progress) {
-  Ingest ingest(context, std::move(request), content, std::move(on_progress));
+                                     IngestContent& content, ProgressObserver on_progress,
+                                     std::function<Task<>()> prepare_publication) {
+  Ingest ingest(context, std::move(request), content, std::move(on_progress), std::move(prepare_publication));
   co_return co_await ingest.RunAttempts();
 }
 

@@ -60,6 +60,7 @@ class IngestContent {
 // Stores `content`. Each attempt begins an ingest in the catalog with `request`, uploads, and publishes. After a
 // failure of the cluster it starts again, in another group if there is one.
 Task<IngestResult> RunIngestAttempts(const TitleContext& context, proto::BeginIngestRequest request,
-                                     IngestContent& content, ProgressObserver on_progress);
+                                     IngestContent& content, ProgressObserver on_progress,
+                                     std::function<Task<>()> prepare_publication = nullptr);
 
 }  // namespace stripecast

@@ -270,7 +270,8 @@ Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request)
   proto::BeginIngestRequest begin_request;
   begin_request.set_name(request.name);
   begin_request.set_replace(request.replace);
-  auto result = co_await RunIngestAttempts(context, begin_request, *content, request.on_progress);
+  auto result =
+      co_await RunIngestAttempts(context, begin_request, *content, request.on_progress, request.prepare_publication);
   if (result && !result->was_already_saved) WarnOfUnequalDurations(*result);
   co_return result;
 }

@@ -270,3 +270,18 @@ def test_exported_title_keeps_its_embargo(start_cluster: StartCluster, original:
     other.run("ingest", tmp_path / "film.stripecast")
     assert other.run_json("titles", "window", "film") == window
     assert Backend(other).admit(title="film").status == 403
+
+
+@pytest.mark.parametrize("command", ["ingest", "restore"])
+def test_failed_replacement_keeps_the_live_window(
+    original: LocalCluster, make_film: MakeFilm, tmp_path: Path, command: str
+) -> None:
+    location = tmp_path / "backup"
+    original.run("titles", "window", "film", "--until", "2020-01-01T00:00:00Z")
+    original.run(*(("backup",) if command == "restore" else ("export", "film", "--backup", "-o")), location)
+    original.run("ingest", make_film(seed=1), "--title", "film", "--replace")
+    window = original.run_json("titles", "window", "film", "--until", "2999-01-01T00:00:00Z")
+    flip_last_bit(find_title_file(location, "film") if command == "restore" else location)
+    run_refused(original, command, location, "--title", "film", "--replace")
+    assert original.run_json("titles", "window", "film") == window
+    assert Backend(original).admit(title="film").status == 200
