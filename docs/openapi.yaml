@@ -1113,8 +1113,11 @@ components:
               available_until_unix_s: {type: integer}
               is_saved: {type: boolean, description: False if the name has no title at present.}
               is_deleted: {type: boolean, x-internal: true, description: True if its last title was deleted.}
-              title_id: {type: string, x-internal: true, description: Only if is_deleted.}
-              last_version: {type: integer, x-internal: true, description: Only if is_deleted.}
+              deletion:
+                x-internal: true
+                type: [object, "null"]
+                description: The deleted title; null unless is_deleted.
+                properties: {title_id: {type: string}, last_version: {type: integer}}
     StreamList:
       description: From the latest start or resume to the earliest.
       content:

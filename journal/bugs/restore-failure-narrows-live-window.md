@@ -6,7 +6,9 @@
 
 **Cause.** Neither content may play outside its own window, so a replacement first sets the intersection of both. It did that before the upload, and nothing undid it.
 
+One `ingest` of many backups also set all their windows first, and so exceeded the 256 that may be pending.
+
 **Fix.** `IngestRequest::prepare_publication` sets it between the upload and the publication. Undoing it after a failure was rejected: an interrupted command cannot, and the title would be closed for the whole upload.
 If the publication itself fails, the narrower window stays, because its outcome may be unknown.
 
-**Test.** `test_failed_replacement_keeps_the_live_window`, for both commands.
+**Test.** `test_failed_replacement_keeps_the_live_window`, for both commands, and `test_many_windows.py`.

@@ -83,11 +83,12 @@ Task<TitleAbsence> FetchTitleAbsence(HeadendClient& headends, std::string name, 
   if (!rights && rights.error().code == ErrorCode::kNotFound) co_return TitleAbsence::kNeverSaved;
   if (!rights) co_return ForwardError(rights);
   if (rights->value("is_saved", false)) co_return TitleAbsence::kLost;
-  if (!rights->value("is_deleted", false) || rights->value("title_id", "") != FormatId(TitleId{identity.title_id()}))
+  const Json deletion = rights->value("deletion", Json());
+  if (deletion.is_null() || deletion.value("title_id", "") != FormatId(TitleId{identity.title_id()}))
     co_return TitleAbsence::kNeverSaved;
   // If etcd is lost together with the group of the last version, only the tombstones of earlier versions remain.
-  co_return rights->value("last_version", uint64_t{0}) >= identity.version() ? TitleAbsence::kDeleted
-                                                                             : TitleAbsence::kLost;
+  co_return deletion.value("last_version", uint64_t{0}) >= identity.version() ? TitleAbsence::kDeleted
+                                                                              : TitleAbsence::kLost;
 }
 
 Task<> ReadTitleSettings(HeadendClient& headends, bool is_prepared, proto::LibrarySnapshot::Title& title) {

@@ -64,10 +64,12 @@ Task<> RightsRoutes::ReplyWithWindow(ApiCall call, Task<> preparation) {
                    {kFromField, title->rights().available_from_unix_s()},
                    {kUntilField, title->rights().available_until_unix_s()},
                    {"is_saved", GetNamedVersion(*title) != 0},
-                   {"is_deleted", is_deleted}};
+                   {"is_deleted", is_deleted},
+                   {"deletion", nullptr}};
   // A backup compares these with its copy before it drops that.
   if (is_deleted)
-    response.update({{"title_id", FormatId(TitleId{title->title_id()})}, {"last_version", title->last_version()}});
+    response["deletion"] = {{"title_id", FormatId(TitleId{title->title_id()})},
+                            {"last_version", title->last_version()}};
   call.Reply(std::move(response));
   co_return {};
 }

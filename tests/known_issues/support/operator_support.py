@@ -1,12 +1,19 @@
 """A cluster with backup, stream and URL helpers."""
 
+import json
 import os
 import shutil
 import tempfile
+import time
 from urllib.parse import quote, urljoin
 
-from tests.known_issues.support.local_cluster import LocalCluster, check_setup, log_message
-from tests.support.http_requests import format_response, send_request
+from tests.known_issues.support.local_cluster import (
+    LocalCluster,
+    check_setup,
+    format_response,
+    log_message,
+    send_request,
+)
 
 if directory := os.environ.get("STRIPECAST_CASE_DIRECTORY"):
     tempfile.tempdir = directory
@@ -19,6 +26,9 @@ class OperatedCluster(LocalCluster):
         super().__init__(*options)
         if keys_from:
             shutil.copytree(keys_from.directory / "secrets", self.directory / "secrets")
+
+    def run_json(self, *arguments):
+        return json.loads(self.run_cli("--json", *arguments, check=True).stdout)
 
     def run_logged(self, *arguments, timeout_s=90):
         """Runs a command that may fail, and logs its exit status and output."""
@@ -48,6 +58,17 @@ class OperatedCluster(LocalCluster):
     def report_position(self, playback, position_s, state):
         body = {"position_s": position_s, "state": state}
         return send_request(self.gateway_address, "POST", playback["path"] + "position", body, timeout_s=30)
+
+    def watch_until(self, url, position_s, state="stopped", **request):
+        """Starts or resumes a playback through `url`, reports `position_s` with `state`, and returns the playback."""
+        deadline = time.monotonic() + 30
+        while (response := self.start_playback(url, **request))[0] == 503 and time.monotonic() < deadline:
+            time.sleep(0.2)
+        status, playback = response
+        check_setup(status == 200, f"playback: {format_response(status, playback)}")
+        status, content = self.report_position(playback, position_s, state)
+        check_setup(status == 200, f"report: {format_response(status, content)}")
+        return playback
 
     def list_positions(self, account):
         """Returns a list of (title, position_s)."""
