@@ -20,7 +20,6 @@ TIMEOUT_S = 900
 # These take minutes, or measure times that need idle cores.
 SLOW_CASE_NAMES = {
     "admission_wait",
-    "daily_report_blocks_headend",
     "extended_window_stalls_all_viewers_at_former_end",
     "loaders_stall_beside_two_stuttering_nodes",
     "position_checkpoint_waits_behind_ingest",

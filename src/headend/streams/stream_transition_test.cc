@@ -128,12 +128,17 @@ std::vector<Case> ListCases() {
        "viewer_epoch: 90 is_paused: true viewer { start_epoch: 90 }"},
       {"TakeoverForStop", "", "renew { resume_epoch: 90 scope: EPOCH is_stopping: true }", takeover,
        "viewer { is_stopping: true }"},
+  };
+}
+
+std::vector<Case> ListTakeoverAndReconcileCases() {
+  return {
       {"TakeoverForLatestReport", "position_version { epoch: 90 generation: 6 }",
-       "renew { resume_epoch: 90 scope: EPOCH report_sequence: 5 }", takeover},
+       "renew { resume_epoch: 90 scope: EPOCH report_sequence: 5 }", Actions{kCountResume, kReissue, kRegister}},
       {"TakeoverForOutdatedReport", "position_version { epoch: 90 generation: 6 }",
-       "renew { resume_epoch: 90 scope: EPOCH report_sequence: 4 }", fail(kAlreadyExists)},
+       "renew { resume_epoch: 90 scope: EPOCH report_sequence: 4 }", std::unexpected(kAlreadyExists)},
       {"TakeoverForOtherReplicas", "ticket { link_id: 8 } is_paused: true",
-       "renew { resume_epoch: 90 scope: REPLICAS }", replacement, "is_paused: true"},
+       "renew { resume_epoch: 90 scope: REPLICAS }", Actions{kReplace}, "is_paused: true"},
 
       {"ReconcileWithoutRevocation", "", "reconcile {}", Actions{}},
       {"ReconcileRevokedStream", "is_revoked: true", "reconcile {}", Actions{kRevoke}},
@@ -178,6 +183,7 @@ RevocationSet MakeRevocations() {
 TEST(StreamTransitionTest, DecidesEachCaseOfTheTable) {
   const RevocationSet revocations = MakeRevocations();
   std::vector<Case> cases = ListCases();
+  for (Case& test_case : ListTakeoverAndReconcileCases()) cases.push_back(std::move(test_case));
   for (Case& test_case : ListMoveCases()) cases.push_back(std::move(test_case));
   for (const Case& test_case : cases) {
     SCOPED_TRACE(test_case.name);

@@ -15,9 +15,15 @@ from collections import Counter, namedtuple
 from pathlib import Path
 from urllib.parse import urljoin
 
-from tests.known_issues.support.local_cluster import LocalCluster, check_setup, run_command, wait_until
+from tests.known_issues.support.local_cluster import (
+    LocalCluster,
+    check_setup,
+    format_response,
+    run_command,
+    send_request,
+    wait_until,
+)
 from tests.support.programs import PROGRAM_DIRECTORY
-from tests.support.http_requests import format_response, send_request
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
@@ -119,10 +125,19 @@ class ControlCluster(LocalCluster):
     def count_reservations(self):
         return sum(group["admitted_viewers"] for group in self.get_status()["groups"])
 
+    def get_gateway_address(self, index):
+        return self.read_config(f"gateway-{index}")["listen"]
+
     def read_usage(self, name):
         """Returns (CPU seconds, RSS in MiB) of the process `name`."""
         fields = Path(f"/proc/{self.get_process_id(name)}/stat").read_text().rsplit(")", 1)[1].split()
         return (int(fields[11]) + int(fields[12])) / 100, int(fields[21]) / 256
+
+
+def read_metrics(address):
+    status, content = send_request(address, "GET", "/metrics")
+    check_setup(status == 200, f"metrics of {address}: {format_response(status, content)}")
+    return {name: float(value) for name, value in re.findall(r"^([^#\n].*) (\S+)$", content.decode(), re.M)}
 
 
 class HttpClient:
@@ -230,6 +245,24 @@ def ingest_film_with_poster(cluster, title, duration_s, bitrate_mbit):
     status, content = send_request(cluster.gateway_address, "GET", link["link_path"] + "titles")
     check_setup(status == 200, f"listing: {format_response(status, content)}")
     return urljoin(link["link_path"], content["titles"][0]["poster_url"]), link
+
+
+def wait_for_gateways(cluster, gateway_count):
+    """Returns when each gateway has had an answer to a heartbeat that counts all others."""
+    wait_until(
+        lambda: [gateway["state"] for gateway in cluster.get_status()["gateways"]] == ["up"] * gateway_count,
+        30,
+        f"{gateway_count} gateways",
+    )
+    time.sleep(2.5)
+
+
+def describe_gateway_loads(cluster):
+    return ", ".join(
+        f"{gateway['name']} {gateway['state']} "
+        f"{gateway.get('reserved_mbit', 0):.0f}/{gateway.get('capacity_mbit', 0):.0f}"
+        for gateway in cluster.get_status()["gateways"]
+    )
 
 
 class ViewerLoad:
