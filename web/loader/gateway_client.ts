@@ -100,10 +100,24 @@ export class GatewayClient {
     this.gateways = [...this.gateways.filter((other) => other !== server), server];
   }
 
-  /** Posts `body`, which must be safe to repeat, for a page that will be gone before any response or failure. */
-  broadcastBody(path: string, body: string): void {
-    for (const source of this.listSources(path).slice(0, MAX_BROADCAST_COUNT))
-      fetch(source.getUrl(), { method: "POST", body, keepalive: true }).catch(() => undefined);
+  /**
+   * Posts `body`, which must be safe to repeat, for a page that may be gone before any response or failure.
+   * Resolves when one gateway has accepted it, and rejects when all requests have failed.
+   */
+  broadcastBody(path: string, body: string): Promise<void> {
+    const requests = this.listSources(path)
+      .slice(0, MAX_BROADCAST_COUNT)
+      .map(async (source) => {
+        const response = await fetch(source.getUrl(), { method: "POST", body, keepalive: true });
+        if (!response.ok) throw await readHttpError(response);
+      });
+    // ES2019 browsers lack `Promise.any`.
+    return new Promise((resolve, reject) => {
+      const settledRequests = requests.map((request) => request.then(resolve, () => undefined));
+      Promise.all(settledRequests)
+        .then(() => requests[0])
+        .catch(reject);
+    });
   }
 
   fetchFile(path: string, options: Partial<TransferRequest> & { signal: AbortSignal }): Promise<TransferResult> {

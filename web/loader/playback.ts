@@ -155,7 +155,7 @@ export class Playback {
 
   /**
    * Resolves when a gateway has stored the report, and rejects if none has. The later of two calls wins.
-   * After `pagehide`, it sends the report to several gateways, and resolves at once.
+   * After `pagehide`, it sends the report to several gateways at once, and `signal` does not abort it.
    */
   async reportPosition(seconds: number, state: PlayerState, signal = new AbortController().signal): Promise<void> {
     const body = this.formatReport({ seconds, state });
@@ -179,7 +179,7 @@ export class Playback {
   private reportStop(): Promise<void> {
     // Without that report, the reservation ends by itself.
     const report: PositionReport = { seconds: this.tracker.getReport().seconds, state: "stopped" };
-    if (this.isPageHidden) return this.reportPosition(report.seconds, report.state);
+    if (this.isPageHidden) return this.reportPosition(report.seconds, report.state).catch(() => undefined);
     return this.sendReport(() => report, new AbortController().signal).catch(() => undefined);
   }
 
