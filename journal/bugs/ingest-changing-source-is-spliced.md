@@ -17,3 +17,7 @@ The check before the publication also covers what no single `InputFile` sees: a 
 - Comparing `st_ctime`, which would also catch a writer that restores the modification time. A hard link or `chown` changes it too, as backup tools do to a library during its ingest, and so do this project's own tests.
 
 **Tests.** `tests/integration/ingest/test_changing_sources.py`, in which a subtitle URL's request fixes the moment of the change, and `InputFileTest`.
+
+**Cost.** Three ingests of a 30-minute film of 4 Mbit/s (MPEG-TS, MP4 and Matroska), from memory into a local 7+1 cluster on a quiet machine with 32 cores, took 5.35 s at the median of five alternating runs (4.75 to 5.48),
+against 5.01 s with 0.4.0 (4.75 to 5.18). That is 6.7% more time and 3.3% more CPU time, for all changes since 0.4.0 together. MP4 and Matroska lose most. The `fstat` after each read is the likely cause, but I did not profile it.
+One for each MiB would be enough, if the last read of each file had one too.
