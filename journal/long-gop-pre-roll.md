@@ -22,6 +22,17 @@ Whether a segment starts with a keyframe is read from its bytes, since `long_gop
 **Shaka Player with HLS** still lost the segment after a pre-roll in random seeks. It compares each segment's first decode time with the playlist, so the 20 ms look like a drift to it.
 The adapter turns that comparison off for titles with long GOPs.
 
+**hls.js keeps older ranges,** and a segment that overwrites the pre-roll of one [leaves a hole that Chromium does not report](bugs/hls-seek-back-before-pre-roll-skips-frames.md).
+The first guess was that playback had run into a pre-roll. A log of `SourceBuffer.buffered` after each append disproved that.
+
+| Option | Result |
+|---|---|
+| Keep the overlap under the 0.1 s for which hls.js flushes by itself | Not built. The delay of B-frames alone can exceed that |
+| `frontBufferFlushThreshold` | Not built. It spares ranges near the playhead |
+| Flush everything at a seek, as the page did | Not built. That made a seek back from the end jump to the end |
+| A new function that takes the player | Not built. Existing applications would keep the bug |
+| Flush the video after a segment, before hls.js gets that segment | Chosen. A loader gets no reference to its player, so `createHlsLoader` extends `Hls.DefaultConfig.bufferController` to record it |
+
 **A wrong premise of the old design.** It played through the GOP "so that the browser never has to hold a whole GOP". But a browser evicts only whole GOPs, and the page itself kept a back buffer of the longest one.
 
 **Cost.**
@@ -31,5 +42,6 @@ The adapter turns that comparison off for titles with long GOPs.
   older buffered range that ends inside a GOP. Other pages lost the rest of the GOP there. The web page flushed its buffer to avoid the second case, which is what made it jump to the end.
 - In 104 random bursts of seeks, with four titles and three libraries, one lost pictures: hls.js on a ladder whose renditions have different keyframes froze from 81 s to the keyframe at 90 s.
   Presumably a change of rendition replaced the GOP that was playing.
+- After a seek back out of the buffer, hls.js downloads later video again. An application with its own `bufferController`, or with a player that is older than its first loader class, gets no flush.
 - A browser without Media Source Extensions fetches by itself. The page starts it at the keyframe, which is earlier than the position.
 - `video_fragments.ts` depends on the fixed layout of `fragment_writer.cc`. Only Chromium was tested.

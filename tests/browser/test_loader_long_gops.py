@@ -71,6 +71,19 @@ def test_resume_and_seeks_land_on_their_target(
         assert_presents_frames(page, target_s, end_s)
 
 
+@pytest.mark.parametrize("library", [*LIBRARIES, "shaka_hls"])
+def test_playback_continues_into_an_earlier_range_that_has_a_pre_roll_and_a_later_keyframe(
+    start_cluster: StartCluster, page: LoaderPage, tmp_path: Path, library: str
+) -> None:
+    """The segment from 0 s overwrites the pre-roll at 12 s, and so removes all frames up to the keyframe at 30 s."""
+    cluster = start_cluster(group_size=3, spares=0)
+    url = ingest_film(cluster, encode_media(tmp_path / "film.mp4", f"{ENCODING} -g 450 -bf 3", 70))
+    page.start_playback(library, url, startSeconds=22)
+    assert_presents_frames(page, 22, 31)
+    seek_page(page, 10)
+    assert_presents_frames(page, 10, 32)
+
+
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_film_that_is_cut_inside_a_gop_starts_at_the_cut(
     start_cluster: StartCluster, page: LoaderPage, tmp_path: Path, library: str

@@ -180,6 +180,23 @@ def test_seek_back_from_the_end(film_cluster: LocalCluster, browser: WebDriver, 
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_seek_back_to_the_segment_before_a_pre_roll_loses_no_frames(
+    film_cluster: LocalCluster, browser: WebDriver, engine: str
+) -> None:
+    """The segment from 72 s overwrites the pre-roll at 84 s, and so removes all frames up to the keyframe at 90 s."""
+    page = PlayerPage(browser, film_cluster, engine)
+    browser.execute_script(FRAME_SCRIPT)
+    seek_page(page, 86)
+    page.wait_for("frameTimes.at(-1) >= 91")
+    seek_page(page, 80)
+    # At four times the speed, a busy host can deliver the next segment too late.
+    page.wait_for("frameTimes.length > 2 && frameTimes.at(-1) >= 86")
+    times = page.evaluate_script("frameTimes")
+    assert times[0] == pytest.approx(80, abs=MAX_START_ERROR_S)
+    assert max(abs(later - earlier) for earlier, later in itertools.pairwise(times)) < MAX_FRAME_STEP_S, times
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
 def test_latest_seek_wins(film_cluster: LocalCluster, browser: WebDriver, engine: str) -> None:
     page = PlayerPage(browser, film_cluster, engine)
     browser.execute_script(FRAME_SCRIPT + HOLD_SCRIPT)

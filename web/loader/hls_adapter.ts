@@ -1,4 +1,5 @@
 import type { FileProgress } from "./file_loader.js";
+import { type DefaultConfig, flushLaterVideo, type Fragment, trackPlayers } from "./hls_buffer.js";
 import { getErrorStatus } from "./http_error.js";
 import { loadLibraryFile } from "./library_request.js";
 import { getMinBackBufferSeconds } from "./long_gops.js";
@@ -16,6 +17,7 @@ interface Config {
 interface Context {
   url: string;
   responseType: string;
+  frag?: Fragment;
 }
 interface Callbacks {
   onSuccess(response: object, stats: Stats, context: Context, details: null): void;
@@ -59,6 +61,8 @@ export function createHlsLoader<LoaderClass>(
   Hls: { DefaultConfig: { loader: LoaderClass } },
 ): LoaderClass {
   const DefaultLoader = Hls.DefaultConfig.loader as new (config: unknown) => Loader;
+  const hasLongGops = playback.info.long_gops.length > 0;
+  if (hasLongGops) trackPlayers(Hls.DefaultConfig as unknown as DefaultConfig);
   return class implements Loader {
     stats = createStats();
     context: Context | null = null;
@@ -107,7 +111,13 @@ export function createHlsLoader<LoaderClass>(
         progress = latest;
         updateStats();
       };
-      loadLibraryFile(playback, context.url, this.controller.signal, handleProgress).then(handleData, handleError);
+      const loadData = async (): Promise<ArrayBuffer> => {
+        const buffer = await loadLibraryFile(playback, context.url, this.controller.signal, handleProgress);
+        if (hasLongGops && context.frag && !this.controller.signal.aborted)
+          await flushLaterVideo(this.hlsConfig, context.frag);
+        return buffer;
+      };
+      loadData().then(handleData, handleError);
     }
 
     abort(): void {
