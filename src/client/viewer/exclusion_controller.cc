@@ -36,7 +36,9 @@ void ExclusionController::Update() {
     renewal_time_ = TimePoint::max();
     // A group that defers the stream explains the overdue unit, and redirects the viewer if the stream moves.
     const bool is_deferred = now < requester_.deferral_end_time() + kDeferralMemory;
-    if (!links.is_suspended() && (!links.IsGroupReadable() || (IsUnitOverdue() && !is_deferred)))
+    // A queued link has outlasted its timeout without counting as faulty, but its node may have stopped.
+    const bool is_late = IsUnitOverdue() || links.HasQueuedLink();
+    if (!links.is_suspended() && (!links.IsGroupReadable() || (is_late && !is_deferred)))
       renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   const SlotMask faulty_slots = links.GetFaultySlots();
